@@ -10,7 +10,7 @@ again, stored them without `fee`, and exited with 0. Their sum was 0 instead of 
 **Fix.** A commit has the count and a checksum of the columns (`ColumnDigest`). Fields are only ever appended, so the confirmed schema of a batch must start with them. Otherwise the
 connector stops before it appends, with the remedy. The rewound commit keeps the digest, so that a restart stops too. `--trust-offsets` gives the fields up.
 
-**Elsewhere.** `import`, HTTP and the Java client refuse an unknown field. Bounds or a retention that a restore has narrowed send a record to the dead-letter topic, where it is kept.
+**Elsewhere.** `import`, HTTP and the Java client refuse an unknown field. Bounds or a retention that a restore has narrowed have [their own check](kafka-lost-schema-version.md).
 A field that the group never read with leaves no evidence, so `docs/backup.md` says to apply the schema first.
 
 **Test.** `ConsumerLoopTest.appendsNothingWhileARestoredSchemaLacksAFieldThatTheGroupHasStored` failed in all three cases before the fix.

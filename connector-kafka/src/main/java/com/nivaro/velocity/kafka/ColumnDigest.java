@@ -5,32 +5,59 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 
-/** Identifies, in a fixed size, the columns with which a consumer group has converted records. */
-record ColumnDigest(long streamChecksum, int columnCount, long namesChecksum) {
-    static final String PATTERN = "[0-9a-f]{1,8}\\.[0-9]{1,9}\\.[0-9a-f]{1,8}";
+/**
+ * Identifies, in a fixed size, the columns with which a consumer group has converted records.
+ *
+ * @param initialColumnCount that of the group's first record
+ * @param schemaVersion the highest that the group has used
+ */
+record ColumnDigest(
+        long streamChecksum, int columnCount, long namesChecksum, int initialColumnCount, long schemaVersion) {
+    static final String PATTERN = "[0-9a-f]{1,8}\\.[0-9]{1,9}\\.[0-9a-f]{1,8}\\.[0-9]{1,9}\\.[0-9]{1,18}";
 
-    static ColumnDigest fromColumns(String streamName, List<String> columnNames) {
+    static ColumnDigest fromColumns(String streamName, List<String> columnNames, long schemaVersion) {
         return new ColumnDigest(
                 computeChecksum(streamName),
                 columnNames.size(),
-                computeChecksum(columnNames.stream().sorted().collect(Collectors.joining(","))));
+                computeChecksum(columnNames.stream().sorted().collect(Collectors.joining(","))),
+                columnNames.size(),
+                schemaVersion);
+    }
+
+    /** Keeps the initial column count of {@code earlier}, and if {@code keepsVersion} a higher schema version. */
+    ColumnDigest inheritHistory(ColumnDigest earlier, boolean keepsVersion) {
+        return earlier.streamChecksum != streamChecksum
+                ? this
+                : new ColumnDigest(
+                        streamChecksum,
+                        columnCount,
+                        namesChecksum,
+                        Math.min(initialColumnCount, earlier.initialColumnCount),
+                        keepsVersion ? Math.max(schemaVersion, earlier.schemaVersion) : schemaVersion);
     }
 
     /** {@code text} matches {@link #PATTERN}. */
     static ColumnDigest parse(String text) {
         String[] parts = text.split("\\.", -1);
-        return new ColumnDigest(Long.parseLong(parts[0], 16), Integer.parseInt(parts[1]), Long.parseLong(parts[2], 16));
+        return new ColumnDigest(
+                Long.parseLong(parts[0], 16),
+                Integer.parseInt(parts[1]),
+                Long.parseLong(parts[2], 16),
+                Integer.parseInt(parts[3]),
+                Long.parseLong(parts[4]));
     }
 
     String formatText() {
-        return Long.toHexString(streamChecksum) + "." + columnCount + "." + Long.toHexString(namesChecksum);
+        return Long.toHexString(streamChecksum) + "." + columnCount + "." + Long.toHexString(namesChecksum) + "."
+                + initialColumnCount + "." + schemaVersion;
     }
 
     /** A later schema only appends columns, so this is true only if schema versions of the same stream were lost. */
     boolean hasColumnsMissingFrom(String streamName, List<String> columnNames) {
-        ColumnDigest prefix =
-                fromColumns(streamName, columnNames.subList(0, Math.min(columnCount, columnNames.size())));
-        return prefix.streamChecksum == streamChecksum && !prefix.equals(this);
+        ColumnDigest prefix = fromColumns(
+                streamName, columnNames.subList(0, Math.min(columnCount, columnNames.size())), schemaVersion);
+        return prefix.streamChecksum == streamChecksum
+                && (prefix.columnCount != columnCount || prefix.namesChecksum != namesChecksum);
     }
 
     private static long computeChecksum(String text) {

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.kafka;
 
 import com.nivaro.velocity.client.Lineage;
+import com.nivaro.velocity.protocol.VelocityException;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,6 +24,9 @@ final class GroupProgress {
 
     /** The offsets that release 0.1.0 or an operator has committed, which have no mark. */
     private final Map<TopicPartition, OffsetAndMetadata> unmarkedOffsets = new HashMap<>();
+
+    /** The records below these offsets were converted with a lower schema version than the group has used before. */
+    private final Map<TopicPartition, Long> lostVersionEndOffsets = new HashMap<>();
 
     private @Nullable String previousMark;
 
@@ -119,27 +123,56 @@ final class GroupProgress {
     }
 
     /**
-     * Stores the columns with which the records of {@code batchPartitions} are about to be converted. Only those
+     * Stores the columns with which the records below {@code nextOffsets} are about to be converted. Only those
      * partitions are checked, because another one may have been assigned after the batch's schema was confirmed.
      *
      * @throws IllegalStateException if the conversion would drop a field that the group has stored before
      */
-    void recordColumns(String streamName, List<String> columnNames, Set<TopicPartition> batchPartitions) {
-        ColumnDigest current = ColumnDigest.fromColumns(streamName, columnNames);
+    void recordColumns(
+            String streamName,
+            List<String> columnNames,
+            long schemaVersion,
+            Map<TopicPartition, OffsetAndMetadata> nextOffsets) {
+        ColumnDigest current = ColumnDigest.fromColumns(streamName, columnNames, schemaVersion);
         pointsByPartition.forEach((partition, points) -> {
             ColumnDigest stored = points.findColumns();
             if (stored == null
                     || trustsOffsets
-                    || stored.equals(current)
+                    || stored.namesChecksum() == current.namesChecksum()
                     || !stored.hasColumnsMissingFrom(streamName, columnNames)) {
-                points.setColumns(current);
-            } else if (batchPartitions.contains(partition)) {
+                ColumnDigest next = stored == null ? current : current.inheritHistory(stored, !trustsOffsets);
+                points.setColumns(next);
+                OffsetAndMetadata end = nextOffsets.get(partition);
+                if (end != null && next.schemaVersion() > schemaVersion) {
+                    lostVersionEndOffsets.put(partition, end.offset());
+                }
+            } else if (nextOffsets.containsKey(partition)) {
                 throw new IllegalStateException(
                         ("the group has read %s with %s columns of stream %s, which differ from the cluster's, %s, because a restore has lost schema versions;"
                                         + " add the lost fields with `velocity schema apply`, and start the connector again. If none is missing, or to drop them, run it once with --trust-offsets")
                                 .formatted(partition, stored.columnCount(), streamName, columnNames));
             }
         });
+    }
+
+    /** Returns how many columns the stream had when the group began. Later ones can collide with ignored members. */
+    int getInitialColumnCount() {
+        return pointsByPartition.values().stream()
+                .map(ResumePoints::findColumns)
+                .filter(Objects::nonNull)
+                .mapToInt(ColumnDigest::initialColumnCount)
+                .min()
+                .orElse(Integer.MAX_VALUE);
+    }
+
+    /** Throws {@link IllegalStateException} if a lost schema version may have accepted the rejected record. */
+    void requireNoLostVersion(TopicPartition partition, long offset, VelocityException rejection) {
+        if (offset < lostVersionEndOffsets.getOrDefault(partition, 0L)) {
+            throw new IllegalStateException(
+                    ("record %s@%s: %s. The group has read with a higher schema version than the cluster has, as after a restore;"
+                                    + " run `velocity schema apply` with the latest schema, and start the connector again. If the cluster has that schema, run it once with --trust-offsets")
+                            .formatted(partition, offset, rejection.getMessage()));
+        }
     }
 
     /** Returns the offset of every checked partition that has one, so that a commit also repairs an earlier failed one. */

@@ -112,10 +112,15 @@ final class RecordConverter {
             progress.recordColumns(
                     mapping.getStreamName(),
                     mapping.getColumnNames(),
-                    batch.records().getNextOffsets().keySet());
+                    batch.schema().resultNow().version(),
+                    batch.records().getNextOffsets());
+            int initialColumnCount = progress.getInitialColumnCount();
             batches.remove();
             for (ConsumerRecord<byte[], byte[]> record : batch.records().getRecords()) {
-                pipeline.addInput(record, DeadLetterWriter.getByteCount(record), () -> mapping.createEvent(record));
+                pipeline.addInput(
+                        record,
+                        DeadLetterWriter.getByteCount(record),
+                        () -> mapping.createEvent(record, initialColumnCount));
             }
             offsets.addBatch(batch.records().getRecordCount(), batch.records().getNextOffsets());
             convertedCount += batch.records().getRecordCount();

@@ -8,15 +8,18 @@ import com.nivaro.velocity.ingest.EventFormat;
 import com.nivaro.velocity.ingest.JsonMapping;
 import com.nivaro.velocity.ingest.SourcePath;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.input.StrictText;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,7 @@ public final class RecordMapping {
     private final JsonMapping keyMapping;
     private final List<TextSource> textSources = new ArrayList<>();
     private final BitSet seenTextColumns = new BitSet();
+    private final BitSet convertedColumns = new BitSet();
     private final SourcePath timeSource;
 
     private record TextSource(int column, Function<ConsumerRecord<byte[], byte[]>, @Nullable String> reader) {}
@@ -108,7 +112,54 @@ public final class RecordMapping {
         if (values[TIME_COLUMN] == null && record.timestamp() >= 0 && canReadTime()) {
             values[TIME_COLUMN] = record.timestamp();
         }
+        for (int column = 0; column < values.length; column++) {
+            if (values[column] != null) {
+                convertedColumns.set(column);
+            }
+        }
         return format.createEvent(values);
+    }
+
+    /**
+     * Also throws {@link IllegalStateException} if the record is invalid only in columns from {@code initialColumnCount}
+     * on, which {@code --map} does not name and no record has had a valid value for.
+     */
+    Event createEvent(ConsumerRecord<byte[], byte[]> record, int initialColumnCount) {
+        try {
+            return createEvent(record);
+        } catch (VelocityException rejection) {
+            List<String> addedNames = IntStream.range(
+                            initialColumnCount, getColumnNames().size())
+                    .filter(column -> !convertedColumns.get(column)
+                            && !format.getField(column).required())
+                    .mapToObj(getColumnNames()::get)
+                    .filter(name -> !sources.containsKey(name))
+                    .toList();
+            if (addedNames.isEmpty() || !isValidWithout(record, addedNames)) {
+                throw rejection;
+            }
+            throw new IllegalStateException(
+                    ("record %s-%s@%s: %s. The fields %s were added after the group began, so the member of that name may mean something else;"
+                                    + " give the field a source with --map, such as FIELD=none, or FIELD=value.FIELD to dead-letter such records")
+                            .formatted(
+                                    record.topic(),
+                                    record.partition(),
+                                    record.offset(),
+                                    rejection.getMessage(),
+                                    addedNames),
+                    rejection);
+        }
+    }
+
+    private boolean isValidWithout(ConsumerRecord<byte[], byte[]> record, List<String> columnNames) {
+        Map<String, String> otherSources = new HashMap<>(sources);
+        columnNames.forEach(name -> otherSources.put(name, NO_SOURCE));
+        try {
+            new RecordMapping(format, otherSources).createEvent(record);
+            return true;
+        } catch (VelocityException _) {
+            return false;
+        }
     }
 
     private SourcePath getSource(String name) {

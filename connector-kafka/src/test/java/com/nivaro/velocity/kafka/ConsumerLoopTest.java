@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -33,7 +34,10 @@ import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetCommitCallback;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.MockProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
@@ -51,6 +55,7 @@ final class ConsumerLoopTest {
     private static final TopicPartition PARTITION = new TopicPartition("charges", 0);
     private static final AppendResult APPLIED = new AppendResult(null, 0, null, null, Map.of(), List.of(), null, null);
     private static final String VALID = "{\"id\": 1, \"card\": 2}";
+    private static final String WITH_FEE = "{\"id\": 1, \"card\": 2, \"fee\": %s}";
     private static final int LEADER_EPOCH = 4;
     private static final EventFormat FORMAT = RecordMappingTest.createFormat();
 
@@ -60,6 +65,7 @@ final class ConsumerLoopTest {
     private int failedLookupCount;
     private String topicId = "first";
     private long highWatermark;
+    private boolean acknowledgesDeadLetters;
     private final FakeHistory history = new FakeHistory();
     private final MockConsumer<byte[], byte[]> consumer = new MockConsumer<>("earliest") {
         @Override
@@ -85,7 +91,17 @@ final class ConsumerLoopTest {
         }
     };
     private final MockProducer<byte[], byte[]> producer =
-            new MockProducer<>(false, null, new ByteArraySerializer(), new ByteArraySerializer());
+            new MockProducer<>(false, null, new ByteArraySerializer(), new ByteArraySerializer()) {
+                @Override
+                public synchronized Future<RecordMetadata> send(
+                        ProducerRecord<byte[], byte[]> record, Callback callback) {
+                    Future<RecordMetadata> result = super.send(record, callback);
+                    if (acknowledgesDeadLetters) {
+                        completeNext();
+                    }
+                    return result;
+                }
+            };
     private final List<CompletableFuture<AppendResult>> appends = new ArrayList<>();
     private CompletableFuture<SchemaDescriptor> schema =
             CompletableFuture.completedFuture(RecordMappingTest.createSchema(1));
@@ -463,6 +479,53 @@ final class ConsumerLoopTest {
         assertThat(committedOffsets).containsEntry(PARTITION, 2L);
     }
 
+    @Test
+    void deadLettersNothingWhileASchemaVersionOfTheGroupIsLost() {
+        long backupOffset = history.getOffset();
+        restartConnector(false, "");
+        commitRecord();
+        history.forkHistory(backupOffset);
+        VelocityException refusal = new VelocityException(ErrorCode.INVALID_INPUT, "field amount must be at most 9");
+        for (int run = 0; run < 2; run++) {
+            restartConnector(false, RecordMappingTest.createSchema(1));
+            pollRecord(VALID);
+            appends.getLast().completeExceptionally(refusal);
+            assertThatThrownBy(loop::pollRecords).hasMessageContainingAll("charges-0@0", "schema apply");
+        }
+        assertThat(producer.history()).isEmpty();
+
+        restartConnector(true, RecordMappingTest.createSchema(1));
+        pollRecord(VALID);
+        appends.getLast().completeExceptionally(refusal);
+        acknowledgesDeadLetters = true;
+        loop.pollRecords();
+        assertThat(producer.history()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{}", "\"waived\""})
+    void stopsIfAnAddedFieldDoesNotFitTheMemberOfItsName(String fee) {
+        commitRecord();
+        for (int run = 0; run < 2; run++) {
+            restartConnector(false, "fee");
+            assertThatThrownBy(() -> pollRecord(WITH_FEE.formatted(fee))).hasMessageContainingAll("[fee]", "--map");
+        }
+        assertThat(producer.history()).isEmpty();
+        assertThat(committedOffsets).containsEntry(PARTITION, 1L);
+    }
+
+    @Test
+    void deadLettersAnInvalidValueOfAnAddedFieldAfterAValidOne() {
+        acknowledgesDeadLetters = true;
+        commitRecord();
+        restartConnector(false, "fee");
+        pollRecord(WITH_FEE.formatted(7));
+        appends.getLast().complete(APPLIED);
+        pollRecord(WITH_FEE.formatted("{}"));
+        loop.pollRecords();
+        assertThat(producer.history()).hasSize(1);
+    }
+
     private void loseRecordWithAddedField() {
         long backupOffset = history.getOffset();
         restartConnector(false, "fee");
@@ -471,14 +534,20 @@ final class ConsumerLoopTest {
     }
 
     private void restartConnector(boolean trustsOffsets, String addedFieldNames) {
+        restartConnector(
+                trustsOffsets,
+                RecordMappingTest.createSchema(
+                        2,
+                        Stream.of(addedFieldNames.split(" "))
+                                .filter(name -> !name.isEmpty())
+                                .map(name -> new SchemaDescriptor.Field(name, FieldType.INT, false, false))
+                                .toArray(SchemaDescriptor.Field[]::new)));
+    }
+
+    private void restartConnector(boolean trustsOffsets, SchemaDescriptor newSchema) {
         loop.prepareClose();
         consumer.rebalance(List.of());
-        schema = CompletableFuture.completedFuture(RecordMappingTest.createSchema(
-                2,
-                Stream.of(addedFieldNames.split(" "))
-                        .filter(name -> !name.isEmpty())
-                        .map(name -> new SchemaDescriptor.Field(name, FieldType.INT, false, false))
-                        .toArray(SchemaDescriptor.Field[]::new)));
+        schema = CompletableFuture.completedFuture(newSchema);
         loop = createLoop(trustsOffsets);
         assignPartition();
         loop.pollRecords();
