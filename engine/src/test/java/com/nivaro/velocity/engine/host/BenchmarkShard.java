@@ -17,6 +17,7 @@ import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.raft.log.RecoveredLog;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -34,9 +35,13 @@ final class BenchmarkShard implements ShardHost, ClientSession, PartitionStorage
     final ByteWriter[] peerBuffers = {new ByteWriter(), new ByteWriter(), new ByteWriter(), new ByteWriter()};
     final ByteWriter[] shardBuffers;
     final Shard shard;
+    final List<PartitionState> states = new ArrayList<>();
     long nowNanos;
     long logBytes;
     boolean areCheckpointsStalled;
+
+    @Nullable
+    String resourceShortage;
 
     private final ArrayDeque<Runnable> completions = new ArrayDeque<>();
     private final ByteReader frame = new ByteReader();
@@ -55,6 +60,7 @@ final class BenchmarkShard implements ShardHost, ClientSession, PartitionStorage
         shard = new Shard(config, this, List.of());
         for (int partition : layout.getPartitions(nodeId, shardIndex, shardCount)) {
             PartitionState state = new PartitionState(schema, partition, layout.getPartitionCount(), seed, null);
+            states.add(state);
             RecoveredLog log =
                     new RecoveredLog(FoundingReplicas.encodeHardState(), List.of(), RecoveredLog.Condition.VERIFIED);
             shard.addReplica(
@@ -113,7 +119,7 @@ final class BenchmarkShard implements ShardHost, ClientSession, PartitionStorage
 
     @Override
     public @Nullable String getResourceShortage() {
-        return null;
+        return resourceShortage;
     }
 
     @Override

@@ -28,6 +28,18 @@ class SlowCheckpointTest {
                 .doesNotContain(group.receiver);
     }
 
+    @Test
+    void stopsApplyingOnAFollowerThatIsOverItsBudgetWhileItsCheckpointsAreBehind() {
+        BenchmarkShard follower = group.shards.getLast();
+        follower.areCheckpointsStalled = true;
+        follower.resourceShortage = "node 3 exceeds memory_budget";
+
+        appendLargeEvents();
+
+        assertThat(follower.states.getFirst().getUncheckpointedBytes())
+                .isLessThan(5 * EngineOptions.DEFAULTS.checkpointBytes());
+    }
+
     private void appendLargeEvents() {
         String note = "x".repeat(15_000);
         for (int index = 0; index < 30_000; index++) {
