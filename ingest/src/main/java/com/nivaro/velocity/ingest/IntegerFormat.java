@@ -19,6 +19,10 @@ public record IntegerFormat(Map<String, Integer> decimalsByName, char decimalSep
     private static final int MAX_DECIMALS = 18;
     private static final Pattern FORMATTED_NUMBER = Pattern.compile("[0-9][.,'’\\h][0-9]");
     private static final Pattern CURRENCY_SYMBOL = Pattern.compile("(?<=^|^[-+(])\\p{Sc}\\h?|\\h?\\p{Sc}(?=\\)?$)");
+
+    /** The cent, its full-width form, the mill and the pfennig. */
+    private static final Pattern MINOR_UNIT_SYMBOL = Pattern.compile("[¢￠₥₰]");
+
     private static final Pattern POINT_AMOUNT = compileAmount("\\.", ",");
     private static final Pattern COMMA_AMOUNT = compileAmount(",", ".");
 
@@ -56,6 +60,10 @@ public record IntegerFormat(Map<String, Integer> decimalsByName, char decimalSep
     }
 
     private long parseAmount(String name, String text, int decimals) {
+        if (decimals > 0 && MINOR_UNIT_SYMBOL.matcher(text).find()) {
+            throw createInputError(name
+                    + " has the symbol of a minor unit, but --decimals reads major units; write 0.50 for 50 cents");
+        }
         String number = CURRENCY_SYMBOL.matcher(text).replaceFirst("").replace('−', '-');
         // Accountants write a negative amount in parentheses.
         if (number.startsWith("(") && number.endsWith(")")) {

@@ -24,6 +24,7 @@ public record TextFormat(@Nullable Set<String> nullValues, boolean trims, boolea
             Set.of("Null", "None", "NaN", "nan", "N/A", "n/a", "nil", "undefined");
 
     private static final int MAX_NULL_LENGTH = "undefined".length();
+    private static final char END_OF_FILE_CHARACTER = 0x1a;
 
     /** What a spreadsheet or a data frame writes for a number: 4.11E+15, 4,11E+15, 4.11E15 or 5411.0. */
     private static final Pattern FLOATING_POINT = Pattern.compile(
@@ -76,6 +77,9 @@ public record TextFormat(@Nullable Set<String> nullValues, boolean trims, boolea
                     + " list it in --null-values if it means absent, or set --verbatim");
         }
         String damage = findDamage(text, isKey);
+        if (damage == null && isCell) {
+            damage = findCellDamage(text);
+        }
         if (damage != null) {
             throw createInputError("%s %s, or set --verbatim if it is correct".formatted(name, damage));
         }
@@ -103,6 +107,16 @@ public record TextFormat(@Nullable Set<String> nullValues, boolean trims, boolea
         }
         return isKey && (text.indexOf(0) >= 0 || text.indexOf(0x1b) >= 0)
                 ? "contains a NUL character or a terminal's escape sequence; check its encoding and its source"
+                : null;
+    }
+
+    private static @Nullable String findCellDamage(String text) {
+        char last = text.charAt(text.length() - 1);
+        if (last == END_OF_FILE_CHARACTER) {
+            return "ends with Ctrl-Z, which Windows tools append to a file; remove it";
+        }
+        return text.length() > 1 && text.charAt(0) == '\'' && last == '\''
+                ? "is enclosed in single quotes, which CSV takes for part of the value; use double quotes"
                 : null;
     }
 

@@ -55,7 +55,7 @@ final class HeaderMatcher {
         for (String cell : cells) {
             if (!cell.isEmpty()) {
                 valueCount++;
-                hasNumber |= Character.isDigit(cell.charAt(0));
+                hasNumber |= startsWithNumber(cell);
                 // Most values are ruled out by their first character.
                 String name = firstCharacters.get(Character.toLowerCase(cell.charAt(0))) ? normalizeCell(cell) : "";
                 if (knownNames.contains(name)) {
@@ -73,6 +73,16 @@ final class HeaderMatcher {
                                 .anyMatch(index -> names.contains(headerNames.get(firstIndex + index))
                                         && normalizeCell(cells.get(index))
                                                 .equals(headerNames.get(firstIndex + index))));
+    }
+
+    /** Returns whether a digit precedes every letter, as it does after a sign or a currency symbol. */
+    static boolean startsWithNumber(String cell) {
+        for (int index = 0; index < cell.length(); index++) {
+            if (Character.isLetterOrDigit(cell.charAt(index))) {
+                return Character.isDigit(cell.charAt(index));
+            }
+        }
+        return false;
     }
 
     /** After a byte order mark, the parser keeps the quotes of the first name. */

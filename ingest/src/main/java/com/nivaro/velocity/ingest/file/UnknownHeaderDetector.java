@@ -51,7 +51,7 @@ final class UnknownHeaderDetector {
         // After a file without a final line break, the first name continues the last value.
         int offset = cells.size() - cellCount;
         int firstIndex = offset == 0 ? 0 : 1;
-        if (hasLeadingDigit(cells, offset + firstIndex)) {
+        if (hasNumber(cells, offset + firstIndex)) {
             return false;
         }
         Set<String> names = new HashSet<>();
@@ -75,10 +75,9 @@ final class UnknownHeaderDetector {
     }
 
     /** Rules out nearly every row without a pattern match. */
-    private static boolean hasLeadingDigit(List<String> cells, int firstIndex) {
+    private static boolean hasNumber(List<String> cells, int firstIndex) {
         for (int index = firstIndex; index < cells.size(); index++) {
-            if (!cells.get(index).isEmpty()
-                    && Character.isDigit(cells.get(index).charAt(0))) {
+            if (HeaderMatcher.startsWithNumber(cells.get(index))) {
                 return true;
             }
         }

@@ -332,6 +332,39 @@ final class FileImporterTest implements FileImporter.Listener {
     }
 
     @Test
+    void stopsAtAHeaderOfTwoColumnsThatContinuesTheLastLine() {
+        fields.replaceAll(
+                field -> new Field(field.name(), field.type(), field.name().equals("card"), false));
+        assertThatThrownBy(() -> readColumn("id,card\ne1,4000card,id\n4222,e2\n", "id"))
+                .hasMessageContaining("line 2 has a header that differs");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-500", "$5", "(5.00)", ".5", "=\"5\""})
+    void takesNoRowWithAFormattedNumberForAHeader(String amount) throws IOException {
+        integers = new IntegerFormat(Map.of("amount", 2), '.');
+        assertThat(readColumn("id,card,merchant,country,amount\ntx_1,tok_1,card,ID," + amount, "id"))
+                .containsExactly("tx_1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            ignoreLeadingAndTrailingWhitespace = false,
+            value = {
+                "1,50¢,m,c|minor unit",
+                "1,5,m,4111\u001a|Ctrl-Z",
+                "1,5,m,'4333'|single quotes",
+                "1,5,'m',c|single quotes"
+            })
+    void rejectsAValueThatWouldBeStoredAsAnother(String row, String expectedMessage) throws IOException {
+        integers = new IntegerFormat(Map.of("amount", 2), '.');
+        assertThat(readColumn("id,amount,merchant,card\n" + row, "id")).isEmpty();
+        assertThat(rejections).singleElement().asString().contains(expectedMessage);
+    }
+
+    @Test
     void readsTextFormulas() throws IOException {
         String header = "id,card,merchant,amount,country\n";
         assertThat(readColumn(header + "1,c,m,1,=\"\"\n2,c,m,1,=\"a\"\"b\"\n3,=\"\",m,1,FR", "country"))
