@@ -18,6 +18,7 @@ import com.nivaro.velocity.processor.request.PreparedRead;
 import com.nivaro.velocity.processor.request.PreparedWrite;
 import com.nivaro.velocity.processor.request.ReadRequests;
 import com.nivaro.velocity.processor.request.RequestValidator;
+import com.nivaro.velocity.processor.request.RestoreAcceptance;
 import com.nivaro.velocity.processor.request.SchemaProgressRead;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.CheckpointCut;
@@ -99,7 +100,8 @@ public final class PartitionState implements AutoCloseable {
             case APPEND -> validator.prepareAppend(body);
             case BIND -> validator.prepareBinding(body);
             case DECIDE -> validator.prepareDecision(body);
-            case ACCEPT_RESTORE -> new EmptyWrite(CommandType.ACCEPT_RESTORE);
+            case ACCEPT_RESTORE ->
+                new RestoreAcceptance(components.restoreGuard().getUnrecordedLostSinceMillis());
             case MARK_HISTORY -> new EmptyWrite(CommandType.MARK_HISTORY);
             default -> throw new MalformedDataException("frame type %s is not a write".formatted(type));
         };
@@ -180,6 +182,11 @@ public final class PartitionState implements AutoCloseable {
     /** Returns the start of the lost interval of the last restore, or 0 if there was none. */
     public long getLostSinceMillis() {
         return components.restoreGuard().getLostSinceMillis();
+    }
+
+    /** Gives an owner the same value from the metadata, which survives the loss of all of a partition's replicas. */
+    public void setClusterLostSinceMillis(long millis) {
+        components.restoreGuard().setClusterLostSinceMillis(millis);
     }
 
     /** Returns the epoch of the last applied command. */

@@ -62,6 +62,11 @@ public interface ShardHost {
 
     void addCounters(Map<String, Long> counters);
 
+    /** Returns the start of the lost interval if the cluster was restored from a backup, and otherwise 0. */
+    default long getLostSinceMillis() {
+        return 0;
+    }
+
     /** By default, the levels of a cluster that this build has created. */
     default FeatureGate getFeatureGate() {
         return FeatureRange.CURRENT_BUILD::supportsLevel;

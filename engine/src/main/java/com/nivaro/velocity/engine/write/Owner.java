@@ -58,6 +58,7 @@ public final class Owner {
         clock = context.clock();
         this.raft = raft;
         this.state = state;
+        state.setClusterLostSinceMillis(host.getLostSinceMillis());
         budget = context.writeBudget().openAccount();
         lookups = new RecordLookups(state, storage, budget);
         latches = new RecordLatches(context.random().nextLong(), lookups::addWrite);

@@ -276,7 +276,7 @@ public final class EntryApplier {
             case MARK_INEXACT ->
                 components.inbox().applyInexactCommand(components.progress().getLogTime());
             case FORK_CLUSTER -> components.lineage().applyClusterFork(command, components.feed());
-            case ACCEPT_RESTORE -> components.restoreGuard().applyAcceptCommand();
+            case ACCEPT_RESTORE -> components.restoreGuard().applyAcceptCommand(command);
             case APPEND,
                     GUARDED_APPEND,
                     LEGACY_GUARDED_APPEND,

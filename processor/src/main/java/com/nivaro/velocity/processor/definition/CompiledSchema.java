@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.definition;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -9,4 +10,27 @@ import java.util.List;
  * @param fingerprint a hash of the declarations and their order; comments, quoting and layout do not change it
  * @param defects the line and the cause of each mistake that release 0.1.0 accepted; empty for a newer text
  */
-public record CompiledSchema(List<StreamDefinition> streams, long fingerprint, List<String> defects) {}
+public record CompiledSchema(List<StreamDefinition> streams, long fingerprint, List<String> defects) {
+    /** Returns this schema with no limit on the values of the secondary keys that {@code previous} lacks. */
+    public CompiledSchema withoutNewKeyLimits(List<StreamDefinition> previous) {
+        List<StreamDefinition> newStreams = new ArrayList<>();
+        for (StreamDefinition stream : streams) {
+            int keptCount = stream.id() < previous.size()
+                    ? previous.get(stream.id()).keys().size()
+                    : 1;
+            newStreams.add(stream.withKeys(stream.keys().stream()
+                    .map(key -> key.index() < keptCount
+                            ? key
+                            : new KeyDefinition(
+                                    key.streamId(),
+                                    key.index(),
+                                    key.name(),
+                                    key.fields(),
+                                    key.aggregates(),
+                                    key.aggregateNames(),
+                                    false))
+                    .toList()));
+        }
+        return new CompiledSchema(List.copyOf(newStreams), fingerprint, defects);
+    }
+}

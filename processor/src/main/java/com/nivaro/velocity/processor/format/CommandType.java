@@ -85,7 +85,7 @@ public enum CommandType {
     /** The end of a restore from backup: the {@code var} time from which writes may be lost. */
     RESTORE(40),
 
-    /** An operator's acceptance of that loss. The body is empty. */
+    /** An operator's acceptance of that loss. The body is empty, or that time if the partition has lost its record of it. */
     ACCEPT_RESTORE(41),
 
     /** Takes the position of a command that a restore leaves out. The body is empty. */

@@ -67,6 +67,9 @@ public final class Schema {
 
     public Schema parseSuccessor(SchemaSource nextSource, String sourceName, SuccessorRules rules) {
         CompiledSchema compiled = SchemaCompiler.compileSchema(nextSource.text(), sourceName, getStreams(), false);
+        if (!rules.limitsKeyValues()) {
+            compiled = compiled.withoutNewKeyLimits(getStreams());
+        }
         return createRevision(nextSource, revision.addVersion(compiled, nextSource.backfills(), rules), firstVersion);
     }
 

@@ -16,6 +16,9 @@ public final class RestoreGuard {
 
     private boolean isPending;
 
+    /** From the cluster's metadata. It is not replicated, so applying a command must not read it. */
+    private long clusterLostSinceMillis;
+
     public static void writeRestoreCommand(long lostSinceMillis, ByteWriter entry) {
         int prefixOffset = CommandType.RESTORE.beginCommand(entry);
         SizePrefix.endContent(entry.writeVarLong(lostSinceMillis), prefixOffset);
@@ -29,7 +32,20 @@ public final class RestoreGuard {
         }
     }
 
-    public void applyAcceptCommand() {
+    /** Makes a partition that has lost its own record of the restore refuse decisions too. */
+    public void setClusterLostSinceMillis(long millis) {
+        clusterLostSinceMillis = millis;
+    }
+
+    /** Returns the start of the cluster's lost interval if this partition has no record of it, and otherwise 0. */
+    public long getUnrecordedLostSinceMillis() {
+        return lostSinceMillis == 0 ? clusterLostSinceMillis : 0;
+    }
+
+    public void applyAcceptCommand(ByteReader command) {
+        if (command.hasRemaining()) {
+            lostSinceMillis = command.readVarLong();
+        }
         isPending = false;
     }
 
@@ -39,10 +55,10 @@ public final class RestoreGuard {
 
     /** Returns why decisions are refused, or null if they are not. */
     public @Nullable String findProblem() {
-        return isPending
+        return isPending || getUnrecordedLostSinceMillis() != 0
                 ? ("decisions are refused after a restore from backup: writes since %s may be lost, and a decision made"
                                 + " since then can be approved again; run `velocity restore accept` to accept that")
-                        .formatted(Instant.ofEpochMilli(lostSinceMillis))
+                        .formatted(Instant.ofEpochMilli(isPending ? lostSinceMillis : clusterLostSinceMillis))
                 : null;
     }
 

@@ -71,9 +71,11 @@ public record BackupSettings(
     }
 
     /** Describes this backup for a cluster whose secret has {@code restoredFingerprint}. No secret has 0. */
-    public RestoreOrigin createOrigin(long restoredFingerprint) {
+    public RestoreOrigin createOrigin(long restoredFingerprint, long lostSinceMillis) {
         return new RestoreOrigin(
-                hasNumberedDecisionIds, secretFingerprint != 0 && secretFingerprint != restoredFingerprint);
+                hasNumberedDecisionIds,
+                secretFingerprint != 0 && secretFingerprint != restoredFingerprint,
+                lostSinceMillis);
     }
 
     public byte[] encode() {

@@ -23,7 +23,10 @@ final class DecisionIdRules {
     static SuccessorRules selectRules(MetadataState state) {
         return state.featureLevels().activeLevel() < FeatureRange.SECOND_LEVEL
                 ? SuccessorRules.FIRST_LEVEL
-                : new SuccessorRules(true, !getOrigin(state).hasNumberedDecisionIds());
+                : new SuccessorRules(
+                        true,
+                        !getOrigin(state).hasNumberedDecisionIds(),
+                        getOrigin(state).lostSinceMillis() == 0);
     }
 
     /** Must be part of the commit that activates the second feature level. */
@@ -33,7 +36,10 @@ final class DecisionIdRules {
                 history.metadataTimeline(),
                 history.highestTimeline(),
                 history.unservedPartitions(),
-                new RestoreOrigin(true, history.restoreOrigin().hasOtherSecret())));
+                new RestoreOrigin(
+                        true,
+                        history.restoreOrigin().hasOtherSecret(),
+                        history.restoreOrigin().lostSinceMillis())));
     }
 
     /** Returns why {@code next} could give a lost guarded append another decision id, or null. */

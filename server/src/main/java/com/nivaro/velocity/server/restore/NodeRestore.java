@@ -223,7 +223,9 @@ public final class NodeRestore {
                         .withSchemas(settings.schemas())
                         .withServiceHistory(ServiceHistory.createRestored(
                                 layout.getPartitionCount(),
-                                settings.createOrigin(config.security().getSecretFingerprint())))
+                                settings.createOrigin(
+                                        config.security().getSecretFingerprint(),
+                                        getLostSince().toEpochMilli())))
                         .withInitialMembersChecksum(incarnation.hashCode()));
         if (isIdNew) {
             new MetadataFile(directory.getMetadataFile()).writeSnapshot(metadata);

@@ -307,6 +307,11 @@ public final class ShardThread implements ShardHost {
     }
 
     @Override
+    public long getLostSinceMillis() {
+        return context.view().getState().serviceHistory().restoreOrigin().lostSinceMillis();
+    }
+
+    @Override
     public FeatureGate getFeatureGate() {
         return context.view();
     }

@@ -14,6 +14,7 @@ import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.server.InProcessCluster;
@@ -173,6 +174,44 @@ final class IncarnationTest {
                     }
                 })
                 != null;
+    }
+
+    @Test
+    void refusesDecisionsOfAnUnacceptedRestoreAfterAllReplicasWereLost() throws Exception {
+        Path backups = createBackup();
+        UUID configuredId = new StoredBackups(backups).openBackup(null).createClusterId();
+        try (var cluster =
+                new InProcessCluster(Files.createDirectory(directory.resolve("restored")), "", configuredId)) {
+            cluster.disableFounding();
+            List<Integer> nodeIds = cluster.configureSixNodes();
+            restoreNodes(cluster, backups, nodeIds);
+            startNodes(cluster, nodeIds);
+            cluster.startAllNodes();
+            try (VelocityClient client = cluster.connectClient()) {
+                List<Integer> lostIds = nodeIds.stream()
+                        .filter(nodeId -> !client.getLayout().hasReplica(ClusterLayout.METADATA_PARTITION, nodeId))
+                        .toList();
+                for (int nodeId : lostIds) {
+                    cluster.stopNode(nodeId);
+                    cluster.deleteData(nodeId, "");
+                }
+                startNodes(cluster, lostIds);
+                InProcessCluster.waitUntil("every partition serves", () -> {
+                    lostIds.forEach(nodeId -> client.acceptDataLossAsync(nodeId)
+                            .exceptionally(_ -> null)
+                            .join());
+                    return client.getStatus().partitions().stream()
+                            .allMatch(partition -> partition.ownerNodeId() != NodeAddress.NO_NODE);
+                });
+                for (int number = 0; number < 20; number++) {
+                    var refund = PaymentTraffic.createRefund(number, number + 1);
+                    assertRefused(ErrorCode.RESTORE_NOT_ACCEPTED, () -> client.decide(STREAM, refund));
+                }
+
+                assertThat(client.acceptRestore()).isPresent();
+                refundCharges(client, 100, 120);
+            }
+        }
     }
 
     @Test

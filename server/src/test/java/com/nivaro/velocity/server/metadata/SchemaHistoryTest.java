@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.definition.KeyDefinition;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.LastBackup;
@@ -103,6 +105,22 @@ class SchemaHistoryTest {
         assertThat(addVersion(text).getVersion()).isEqualTo(4);
         assertThatThrownBy(() -> addVersion(text + LOGINS.replace("logins", "deposits")))
                 .hasMessageContaining("[logins, payouts]");
+    }
+
+    @Test
+    void limitsNoValuesForASecondaryKeyThatIsAddedAfterARestore() {
+        String key = "{visits: {function: count, window: 1h}}";
+        String device = "device: {type: string, optional: true}";
+        restoreState(createBackupSettings(), 0);
+
+        Schema latest = addVersion(TEXT.replace("amount: int", "amount: int, " + device) + "      device: " + key
+                + "\n  logins: {fields: {user: string, %s}, primary_key: user, aggregates: {device: %s}}\n"
+                        .formatted(device, key));
+
+        assertThat(latest.getDeclaredStreams())
+                .flatMap(StreamDefinition::keys)
+                .map(KeyDefinition::limitsValues)
+                .containsExactly(true, false, true, false);
     }
 
     @Test
@@ -284,7 +302,7 @@ class SchemaHistoryTest {
     }
 
     private void restoreState(BackupSettings settings, long secretFingerprint) {
-        RestoreOrigin origin = BackupSettings.decode(settings.encode()).createOrigin(secretFingerprint);
+        RestoreOrigin origin = BackupSettings.decode(settings.encode()).createOrigin(secretFingerprint, 1);
         ByteWriter writer = new ByteWriter();
         MetadataState.createInitial(state.layout(), TEXT)
                 .withSchemas(settings.schemas())
