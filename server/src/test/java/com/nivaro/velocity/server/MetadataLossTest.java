@@ -7,6 +7,7 @@ import com.nivaro.velocity.client.AppendOptions;
 import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.ReadOptions;
+import com.nivaro.velocity.client.ReadResult;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.MetadataCommand;
@@ -183,7 +184,7 @@ final class MetadataLossTest {
     }
 
     @Test
-    void executesTheWritesThatWaitForAnEmptyPartitionUnderTheNewestSchema() throws IOException {
+    void executesTheRequestsThatWaitForAnEmptyPartitionUnderTheNewestSchema() throws IOException {
         applySchema(
                 1,
                 firstText.replaceFirst(
@@ -196,6 +197,7 @@ final class MetadataLossTest {
         }
         CompletableFuture<Void> recovery = CompletableFuture.runAsync(() -> cluster.acceptDataLoss(client));
         List<CompletableFuture<AppendResult>> appends = new ArrayList<>();
+        List<CompletableFuture<ReadResult>> reads = new ArrayList<>();
         // Some of these reach a new owner before it has committed its first entry.
         while (appends.isEmpty() || (!recovery.isDone() && appends.size() < 3000)) {
             appends.add(client.appendAsync(
@@ -205,6 +207,8 @@ final class MetadataLossTest {
                             .with("merchant", "merchant")
                             .with("amount", 1),
                     AppendOptions.DEFAULTS.withTimeout(Duration.ofMinutes(1))));
+            reads.add(client.readAsync(
+                    STREAM, "card", "card-" + reads.size(), ReadOptions.DEFAULTS.withTimeout(Duration.ofMinutes(1))));
             LockSupport.parkNanos(500_000);
         }
         recovery.join();
@@ -213,6 +217,12 @@ final class MetadataLossTest {
                         .filter(result -> !result.aggregates().getValues().containsKey("largest"))
                         .count())
                 .as("appends that were executed under schema version 1")
+                .isZero();
+        assertThat(reads.stream()
+                        .map(CompletableFuture::join)
+                        .filter(result -> !result.aggregates().getValues().containsKey("largest"))
+                        .count())
+                .as("reads that were answered under schema version 1")
                 .isZero();
     }
 

@@ -54,6 +54,7 @@ public final class ReadQueue {
     private final PrimaryFreshness primaryFreshness;
     private final SecondaryFreshness secondaryFreshness;
     private final Staleness staleness;
+    private final SchemaBarrier schemaBarrier;
     private final QueueAdmission admission;
     private final RecordBudget.Account budget;
 
@@ -97,6 +98,7 @@ public final class ReadQueue {
         admission = new QueueAdmission(context.config().options().maxPendingRequests());
         budget = context.readBudget().openAccount();
         state = primaryFreshness.state();
+        schemaBarrier = new SchemaBarrier(context.schemas(), state);
         nextScanNanos = nowNanos;
         nextTimeoutScanNanos = nowNanos;
     }
@@ -246,6 +248,9 @@ public final class ReadQueue {
                 || (read.freshness.isConfirmed(read.requiredRound, read.keyFingerprint)
                         && (context.clock().isKnown() || !read.prepared.hasAggregates()));
         List<Integer> missingSources = isCurrent ? List.of() : staleness.findMissingSources(read, nowNanos);
+        if (schemaBarrier.blocksReads(primaryFreshness.raft().getEpoch())) {
+            missingSources = null;
+        }
         VelocityException lostPosition = read.freshness.findLostPosition(read.bounds);
         if (lostPosition != null) {
             read.request.refuse(lostPosition);
