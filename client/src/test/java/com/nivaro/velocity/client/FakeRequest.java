@@ -48,8 +48,15 @@ record FakeRequest(
 
     /** Answers at epoch 1 with a count of 1 and a spend of 2^64. */
     void answerAppend(long offset) {
-        answer(writer -> writeAggregates(
-                writer.writeVarLong(1).writeVarLong(offset).writeVarLong(AS_OF).writeBoolean(false)));
+        answerAppend(offset, 0);
+    }
+
+    void answerAppend(long offset, int paddingBytes) {
+        answer(writer -> writeAggregates(writer.writeVarLong(1)
+                        .writeVarLong(offset)
+                        .writeVarLong(AS_OF)
+                        .writeBoolean(false))
+                .writeBytes(new byte[paddingBytes], 0, paddingBytes));
     }
 
     void answerRead(Consumer<ByteWriter> restWriter) {

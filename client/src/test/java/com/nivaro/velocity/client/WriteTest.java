@@ -179,6 +179,27 @@ class WriteTest extends FakeClusterFixture {
     }
 
     @Test
+    void limitsTheWritesInTransitWhileAnswersAreLarge() throws Exception {
+        CompletableFuture<AppendResult> first = startAppend();
+        cluster.takeRequest(FrameType.APPEND, 1).answerAppend(1, 800_000);
+        first.get();
+        List<CompletableFuture<AppendResult>> appends =
+                Stream.generate(this::startAppend).limit(100).toList();
+        // A later read on the same connection arrives behind all appends that have been sent.
+        var unused = client.readAsync(
+                STREAM, "card", findCard(first.get().position().partition()), ReadOptions.DEFAULTS.withPinnedNode(1));
+        List<FakeRequest> sent =
+                List.of(cluster.takeRequest(FrameType.APPEND, 1), cluster.takeRequest(FrameType.APPEND, 1));
+        cluster.takeRequest(FrameType.READ_AGGREGATES, 1).answerAggregates();
+
+        cluster.handler = request -> request.answerAppend(2);
+        sent.forEach(request -> request.answerAppend(2));
+        for (CompletableFuture<AppendResult> append : appends) {
+            assertThat(append.get().position().offset()).isEqualTo(2);
+        }
+    }
+
+    @Test
     void holdsOnlyAdmittedAnswersWhileIncludedKeysAreRead() throws Exception {
         AppendOptions options = AppendOptions.DEFAULTS.withInclude(List.of("merchant"));
         AtomicInteger readCount = new AtomicInteger();

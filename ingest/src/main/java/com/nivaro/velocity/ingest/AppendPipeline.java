@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a bounded window of appends in flight, retries each until its outcome is definite, and completes them in input
  * order, so that the completed inputs are always a prefix. Confined to one thread, which polls the futures: the client's
- * I/O thread runs no callback.
+ * I/O thread runs no handler.
  *
  * @param <T> identifies an input to the rejection handler
  */
@@ -50,14 +50,20 @@ public final class AppendPipeline<T> {
     private @Nullable Function<T, String> lateSourceFormatter;
     private BiPredicate<T, VelocityException> conflictDeferrer = (_, _) -> false;
 
+    private enum Outcome {
+        APPLIED,
+        DUPLICATE,
+        DECLINED
+    }
+
     private static final class PendingAppend<T> {
         final T source;
         final int byteCount;
         final @Nullable Event event;
-        CompletableFuture<AppendResult> result;
+        CompletableFuture<Outcome> result;
         boolean hadUnknownOutcome;
 
-        PendingAppend(T source, int byteCount, @Nullable Event event, CompletableFuture<AppendResult> result) {
+        PendingAppend(T source, int byteCount, @Nullable Event event, CompletableFuture<Outcome> result) {
             this.source = source;
             this.byteCount = byteCount;
             this.event = event;
@@ -97,10 +103,10 @@ public final class AppendPipeline<T> {
     /** Appends the event of {@code parser}, or rejects the input if that throws {@link VelocityException}. */
     public void addInput(T source, int byteCount, Supplier<Event> parser) {
         Event event = null;
-        CompletableFuture<AppendResult> result;
+        CompletableFuture<Outcome> result;
         try {
             event = parser.get();
-            result = appender.apply(event);
+            result = startAppend(event);
         } catch (VelocityException rejection) {
             result = CompletableFuture.failedFuture(rejection);
         }
@@ -151,13 +157,19 @@ public final class AppendPipeline<T> {
         return new IngestCounts(appliedCount, duplicateCount, declinedCount, rejectedCount);
     }
 
-    private void countResult(AppendResult result) {
-        if (result.isDuplicate()) {
-            duplicateCount++;
-        } else if (result.isDeclined()) {
-            declinedCount++;
-        } else {
-            appliedCount++;
+    /** Discards the aggregates, which can be far larger than the input. */
+    private CompletableFuture<Outcome> startAppend(Event event) {
+        return appender.apply(event)
+                .thenApply(result -> result.isDuplicate()
+                        ? Outcome.DUPLICATE
+                        : result.isDeclined() ? Outcome.DECLINED : Outcome.APPLIED);
+    }
+
+    private void countResult(Outcome outcome) {
+        switch (outcome) {
+            case APPLIED -> appliedCount++;
+            case DUPLICATE -> duplicateCount++;
+            case DECLINED -> declinedCount++;
         }
     }
 
@@ -207,7 +219,7 @@ public final class AppendPipeline<T> {
             VelocityException failure = findFailure(append);
             if (failure != null && failure.isRetryable() && append.event != null) {
                 append.hadUnknownOutcome |= failure.isOutcomeUnknown();
-                append.result = appender.apply(append.event);
+                append.result = startAppend(append.event);
                 retryCount++;
             }
         }

@@ -7,6 +7,7 @@ import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,31 @@ final class AppendPipelineTest {
             addEvents("small");
         }
         assertThat(pipeline.getPendingCount()).isEqualTo(AppendPipeline.MAX_PENDING_COUNT);
+    }
+
+    @Test
+    void retainsNoAnswerBehindAnInputWithoutOutcome() {
+        addEvents("a", "b");
+        attempts.getLast()
+                .complete(new AppendResult(
+                        APPLIED.aggregates(),
+                        1,
+                        APPLIED.position(),
+                        null,
+                        APPLIED.included(),
+                        APPLIED.missing(),
+                        null,
+                        APPLIED.clusterId()));
+        WeakReference<AppendResult> answer =
+                new WeakReference<>(attempts.removeLast().resultNow());
+        for (int count = 0; count < 10 && answer.get() != null; count++) {
+            System.gc();
+        }
+        assertThat(answer.get()).isNull();
+
+        attempts.getFirst().complete(APPLIED);
+        pipeline.processOutcomes();
+        assertThat(pipeline.getCounts()).isEqualTo(new IngestCounts(2, 0, 0, 0));
     }
 
     private void addEvents(String... ids) {

@@ -234,6 +234,9 @@ public final class Dispatcher {
             dispatchUnrouted(request, nowNanos);
         } else if (request.permit != null && !request.permit.tryAcquire(nowNanos)) {
             waitForPermit(request, request.permit.getWaitEndNanos(), nowNanos);
+        } else if (request.kind == Request.Kind.WRITE
+                && !getAnswerWindow(request).tryAdmit(request)) {
+            schedule(request, request.deadlineNanos);
         } else {
             PartitionRoute route = pool.getRoute(request.partition);
             request.setCandidates(route.getConnections());
@@ -414,6 +417,9 @@ public final class Dispatcher {
 
     private <T> void completeRequest(Request<T> request, int index, ByteReader answer) {
         int nodeId = index == Request.NONE ? NodeAddress.NO_NODE : request.candidates[index].getNodeId();
+        if (request.kind == Request.Kind.WRITE) {
+            getAnswerWindow(request).recordAnswer(answer.getRemaining());
+        }
         T result = request.decoder.decodeAnswer(answer, request.partition, nodeId);
         if (canTryAnotherReplica(request) && index < ClusterLayout.ZONE_COUNT) {
             pool.getRoute(request.partition).recordReadAnswer(request.readClass, request.firstCandidateIndex, index);
@@ -439,6 +445,26 @@ public final class Dispatcher {
         if (request.isCountedInFlight) {
             inFlight.release();
         }
+        if (request.kind == Request.Kind.WRITE) {
+            AnswerWindow window = getAnswerWindow(request);
+            window.removeWrite(request);
+            for (Request<?> next = window.admitNextWrite(); next != null; next = window.admitNextWrite()) {
+                dispatchLater(next);
+            }
+        }
+    }
+
+    /** A task of its own is needed while the caller may be iterating over the table. */
+    private void dispatchLater(Request<?> request) {
+        eventLoop.execute(() -> {
+            if (isActive(request)) {
+                dispatch(request, MonotonicClock.nanoTime());
+            }
+        });
+    }
+
+    private AnswerWindow getAnswerWindow(Request<?> request) {
+        return pool.getRoute(request.partition).getAnswerWindow();
     }
 
     private VelocityException describeTimeout(Request<?> request) {

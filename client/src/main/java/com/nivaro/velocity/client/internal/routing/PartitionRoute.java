@@ -35,6 +35,7 @@ public final class PartitionRoute {
     /** By read class, then for appends and for other writes: requests that wait for one thing do not limit the others. */
     private final ConcurrencyLimit[] limits = new ConcurrencyLimit[READ_CLASS_COUNT + 2];
 
+    private final AnswerWindow answerWindow = new AnswerWindow();
     private int ownerIndex = Request.NONE;
     private long ownerEpoch = -1;
 
@@ -65,6 +66,10 @@ public final class PartitionRoute {
                 request.kind == Request.Kind.READ
                         ? request.readClass
                         : READ_CLASS_COUNT + (request.type == FrameType.APPEND ? 0 : 1)];
+    }
+
+    AnswerWindow getAnswerWindow() {
+        return answerWindow;
     }
 
     /** Returns an array that never changes, so that requests can keep it. */
