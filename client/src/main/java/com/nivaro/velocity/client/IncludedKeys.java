@@ -3,12 +3,12 @@ package com.nivaro.velocity.client;
 import com.nivaro.velocity.client.internal.call.Call;
 import com.nivaro.velocity.client.internal.call.FutureResults;
 import com.nivaro.velocity.client.internal.codec.StreamCodec;
-import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -28,7 +28,7 @@ final class IncludedKeys {
             AppendResult result,
             Predicate<Object> admission) {
         List<String> keyNames = options.include().stream().distinct().toList();
-        Map<String, CompletableFuture<ReadResult>> reads = new LinkedHashMap<>();
+        Map<String, CompletableFuture<Optional<ReadResult>>> reads = new LinkedHashMap<>();
         // The replay of a first answer has only stored values, and a new read would reflect this and later events.
         if (!(options.excludeCurrent() && result.isDuplicate()) && admission.test(result)) {
             ReadOptions readOptions = ReadOptions.DEFAULTS
@@ -41,32 +41,22 @@ final class IncludedKeys {
                         reads.put(
                                 keyName,
                                 EventCalls.readAggregates(call, stream, keyName, keyValue, readOptions)
-                                        .thenApply(answer -> requireAdmission(admission, answer)));
+                                        .handle((answer, failure) ->
+                                                Optional.ofNullable(answer).filter(admission)));
                     }
                 } catch (VelocityException invalidKey) {
                     // A key that was added to a live schema does not limit the event's value, which then is no key.
-                    reads.put(keyName, CompletableFuture.failedFuture(invalidKey));
+                    reads.put(keyName, CompletableFuture.completedFuture(Optional.empty()));
                 }
             }
         }
         return FutureResults.whenAllDone(reads.values(), () -> addAnswers(result, keyNames, reads));
     }
 
-    private static ReadResult requireAdmission(Predicate<Object> admission, ReadResult answer) {
-        if (!admission.test(answer)) {
-            throw new VelocityException(ErrorCode.OVERLOADED, "no memory is available for an included key");
-        }
-        return answer;
-    }
-
     private static AppendResult addAnswers(
-            AppendResult result, List<String> keyNames, Map<String, CompletableFuture<ReadResult>> reads) {
+            AppendResult result, List<String> keyNames, Map<String, CompletableFuture<Optional<ReadResult>>> reads) {
         Map<String, ReadResult> included = new LinkedHashMap<>();
-        reads.forEach((keyName, read) -> {
-            if (!read.isCompletedExceptionally()) {
-                included.put(keyName, read.join());
-            }
-        });
+        reads.forEach((keyName, read) -> read.join().ifPresent(answer -> included.put(keyName, answer)));
         return new AppendResult(
                 result.aggregates(),
                 result.asOf(),

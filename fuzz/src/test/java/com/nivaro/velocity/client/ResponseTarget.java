@@ -51,7 +51,7 @@ public final class ResponseTarget implements FuzzTarget {
         Call call = new Call(submitter, cluster, 0);
         Event event = Event.withId("e").with("card", "c").with("merchant", "m").with("amount", 1);
         decoders = List.of(
-                getDecoder(EventCalls.append(call, STREAM, event, AppendOptions.DEFAULTS)),
+                getDecoder(EventCalls.append(call, STREAM, event, AppendOptions.DEFAULTS, _ -> true)),
                 getDecoder(EventCalls.readAggregates(call, stream, "merchant", "m", ReadOptions.DEFAULTS)),
                 getDecoder(EventCalls.readEvent(call, STREAM, null, "c", "e", ReadOptions.DEFAULTS)),
                 answer -> DecisionCalls.readOutcome(cluster, stream, false, answer, 0),

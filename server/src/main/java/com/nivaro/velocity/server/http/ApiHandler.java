@@ -153,9 +153,11 @@ final class ApiHandler {
             } catch (VelocityException refusal) {
                 return CompletableFuture.failedFuture(refusal);
             }
+            AppendOptions eventOptions = append.addOptions(options);
             return charge.chargePartialAnswers(
                     uncountedBytes,
-                    admission -> router.appendEvent(stream, append.event(), append.addOptions(options), admission));
+                    eventOptions.include().size(),
+                    admission -> router.appendEvent(stream, append.event(), eventOptions, admission));
         }
         return client.appendAsync(stream, append.event(), append.addOptions(options));
     }

@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 final class ResultCharge {
     private static final int VALUE_BYTES = 16;
 
+    // The objects around the values of an included key. A small request can name thousands of those keys.
+    private static final int INCLUDED_ANSWER_BYTES = 256;
+    private static final int INCLUDED_READ_BYTES = 1024;
+
     private final BufferBudget budget;
     private long chargedBytes;
     private boolean isReleased;
@@ -37,6 +41,8 @@ final class ResultCharge {
             case AppendResult append ->
                 estimateBytes(append.aggregates())
                         + estimateBytes(append.included())
+                        + (long) append.included().size() * INCLUDED_ANSWER_BYTES
+                        + (long) append.missing().size() * Long.BYTES
                         + estimateBytes(append.decision());
             case DecisionResult decision -> estimateBytes(decision.values()) + estimateBytes(decision.state());
             case ReadResult read -> estimateBytes(read.aggregates()) + estimateBytes(read.sources());
@@ -61,14 +67,15 @@ final class ResultCharge {
 
     /**
      * Starts {@code call} with a predicate that admits its partial answers. Those larger than {@code uncountedBytes} are
-     * charged until the call ends.
+     * charged until the call ends. An append's answer includes the {@code includedKeyCount} reads that it starts.
      */
     <T> CompletableFuture<T> chargePartialAnswers(
-            int uncountedBytes, Function<Predicate<Object>, CompletableFuture<T>> call) {
+            int uncountedBytes, int includedKeyCount, Function<Predicate<Object>, CompletableFuture<T>> call) {
         // The call can outlive its request, so these bytes are not part of the request's share.
         AtomicLong heldBytes = new AtomicLong();
         return call.apply(answer -> {
-                    long byteCount = estimateBytes(answer);
+                    long byteCount = estimateBytes(answer)
+                            + (answer instanceof AppendResult ? (long) includedKeyCount * INCLUDED_READ_BYTES : 0);
                     if (byteCount <= uncountedBytes) {
                         return true;
                     }

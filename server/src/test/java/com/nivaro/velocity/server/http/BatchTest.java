@@ -2,6 +2,7 @@ package com.nivaro.velocity.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -105,7 +106,7 @@ class BatchTest {
         BufferBudget budget = new BufferBudget(1_000, Duration.ZERO);
         ResultCharge charge = new ResultCharge(budget);
         CompletableFuture<String> call = new CompletableFuture<>();
-        var _ = charge.chargePartialAnswers(800, admission -> {
+        var _ = charge.chargePartialAnswers(800, 1, admission -> {
             assertThat(admission.test("x".repeat(1_500))).isTrue();
             assertThat(admission.test("x".repeat(1_500))).isFalse();
             assertThat(admission.test("x".repeat(700))).isTrue();
@@ -115,6 +116,16 @@ class BatchTest {
         assertThat(budget.addBytes(0)).isBetween(1_500L, 1_600L);
         call.complete("answer");
         assertThat(budget.addBytes(0)).isZero();
+    }
+
+    @Test
+    void chargesTheReadsOfIncludedKeysBeforeTheyStart() {
+        var answer = new AppendResult(null, 0, null, null, Map.of(), List.of(), null, null);
+        ResultCharge charge = createCharge(4_000);
+        Function<Predicate<Object>, CompletableFuture<Boolean>> call =
+                admission -> CompletableFuture.completedFuture(admission.test(answer));
+        assertThat(charge.chargePartialAnswers(0, 1, call).join()).isTrue();
+        assertThat(charge.chargePartialAnswers(0, 20, call).join()).isFalse();
     }
 
     @Test
