@@ -180,7 +180,10 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
     }
 
     private void rejectRecord(ConsumerRecord<byte[], byte[]> record, VelocityException cause) {
-        progress.requireNoLostVersion(new TopicPartition(record.topic(), record.partition()), record.offset(), cause);
+        if (converter.canConvert(record)) {
+            progress.requireNoLostVersion(
+                    new TopicPartition(record.topic(), record.partition()), record.offset(), cause);
+        }
         deadLetters.sendRecord(record, cause);
         rejections.logRejection(record, cause);
     }

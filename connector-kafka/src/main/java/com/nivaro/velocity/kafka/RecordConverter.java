@@ -130,6 +130,10 @@ final class RecordConverter {
         }
     }
 
+    boolean canConvert(ConsumerRecord<byte[], byte[]> record) {
+        return mapping.isValidWithout(record, List.of());
+    }
+
     /** Reports a probably misspelled {@code --map} once. A single record may lack an optional field. */
     void logUnseenSources() {
         if (convertedCount > 0 && !hasCheckedSources) {

@@ -151,7 +151,7 @@ public final class RecordMapping {
         }
     }
 
-    private boolean isValidWithout(ConsumerRecord<byte[], byte[]> record, List<String> columnNames) {
+    boolean isValidWithout(ConsumerRecord<byte[], byte[]> record, List<String> columnNames) {
         Map<String, String> otherSources = new HashMap<>(sources);
         columnNames.forEach(name -> otherSources.put(name, NO_SOURCE));
         try {
