@@ -33,6 +33,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -151,6 +152,17 @@ final class MetadataBootstrap {
         }
         if (states.isEmpty()) {
             logReasons(reasons);
+            return false;
+        }
+        List<UUID> clusterIds = states.stream()
+                .map(state -> state.layout().getClusterId())
+                .distinct()
+                .toList();
+        if (clusterIds.size() > 1) {
+            // The versions of two incarnations do not say which is the later one.
+            emptyNode.recordExistingCluster();
+            logReasons(List.of(
+                    "they belong to the incarnations %s; stop the nodes of the earlier one".formatted(clusterIds)));
             return false;
         }
         MetadataState newest = Collections.max(states, Comparator.comparingLong(MetadataState::version));
