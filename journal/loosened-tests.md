@@ -55,6 +55,8 @@ on two CPUs that other work shared. The gap of `kill-all` was 13 s. Which fix re
 | `--schema-changes` | 940001 | 2,000 | 0 |
 | None, patched to stay at the first level | 910001 | 629 | 10, all on [kept tokens](kept-tokens-after-finalize.md) |
 
+At commit `3074c386`, 12,499 of 12,500 further seeds passed, in the same four modes. The other one showed [an inflated election timeout](inflated-election-timeout.md).
+
 ## What is still not asserted
 
 - **A return to a previous machine at the first level.** It can lose a write. That is the defect of 0.2.0 which the exchange of disk generations removes, and the exchange starts with `upgrade finalize`.
