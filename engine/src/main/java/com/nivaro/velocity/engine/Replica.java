@@ -147,9 +147,11 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
                 && reads.isCurrent(SERVING_STALENESS_NANOS, nowNanos);
     }
 
-    /** A replica that knows no owner is not current either, but has nothing to copy or apply. */
+    /** A replica that knows no owner or waits for a repair is not current either, but has nothing to copy or apply. */
     boolean isCatchingUp(long nowNanos) {
-        return raft.getOwnerNodeId() != NodeAddress.NO_NODE && !isProvenCurrent(nowNanos);
+        return raft.getOwnerNodeId() != NodeAddress.NO_NODE
+                && !isProvenCurrent(nowNanos)
+                && !replicaState.isWaitingForRepair();
     }
 
     boolean isProvenCurrent(long nowNanos) {

@@ -61,6 +61,17 @@ class UnloadableCheckpointTest {
         }
     }
 
+    /** A node that is catching up does not become ready, whatever its other partitions can serve. */
+    @Test
+    void doesNotCountAsCatchingUpWhileNoReplicaCanLoad() {
+        try (Scenario scenario = new Scenario()) {
+            writeCheckpoint(scenario);
+            restartNodes(scenario, 3);
+            assertThat(scenario.cluster.getNodes()).noneMatch(SimulatedNode::isCatchingUp);
+            restartNodes(scenario, 0);
+        }
+    }
+
     private static void writeCheckpoint(Scenario scenario) {
         scenario.append(scenario.createCharge(5));
         scenario.runForMillis(100);

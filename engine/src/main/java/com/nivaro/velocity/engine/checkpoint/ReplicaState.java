@@ -103,6 +103,10 @@ public final class ReplicaState implements AutoCloseable {
         return loadFailure != null;
     }
 
+    public boolean isWaitingForRepair() {
+        return isStateMissing() && !fetchRunning;
+    }
+
     public TrackedStorage getStorage() {
         return storage;
     }

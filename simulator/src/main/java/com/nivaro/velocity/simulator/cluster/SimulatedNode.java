@@ -149,7 +149,7 @@ public final class SimulatedNode {
         submitToShards(Shard::requestCheckpoints);
     }
 
-    boolean isCatchingUp() {
+    public boolean isCatchingUp() {
         return shards.stream().anyMatch(shard -> shard.getShard().isCatchingUp());
     }
 
