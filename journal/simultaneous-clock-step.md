@@ -39,3 +39,8 @@ had both stopped never saw a sample expire, and answered as of the stopped time;
 - When all clocks were slow, or all machines were suspended, and the clocks are corrected, guards, decisions and events without a time are refused for up to an hour.
 - A clock reply has two more numbers. Release 0.2.0 ignores them, and counts as a clock without a step that confirms none.
 - Clocks that are wrong from the nodes' start, or for longer than the dispute, still give answers without a label. Nothing in the cluster contradicts them.
+
+## A check on real processes
+
+Clusters on a machine that had been suspended for about 24 s refused appends without a time for 90 s or more. After a step of 24 s of all three wall clocks, the dispute ended by itself
+after 481 s, which is the 20 times of the rule; events with a time were accepted meanwhile. After a SIGSTOP of all nodes for 24 s there was no dispute, and they served within 0.5 s.

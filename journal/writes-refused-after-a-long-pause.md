@@ -5,4 +5,4 @@
 - **Cause.** In `PauseDetector`, each short pause renewed the length of the last long one, without a limit.
 - **Fix.** Renewals end after four times the usual period, which is at most 2 s.
 - **Test.** `PauseDetectorTest.forgetsALongPauseAlthoughShortOnesKeepFollowing` fails with the fix reverted.
-- **Cost.** A write that is still unread 2.5 s after the long pause is not charged with it, and so can be logged after its timeout. Its caller has `outcome_unknown`.
+- **Cost.** A write that is still unread 2.5 s after the long pause is not charged with it, and so can be logged after its timeout. Its caller has `outcome_unknown`. [A later fix](writes-logged-after-two-pauses.md) narrows this.

@@ -15,11 +15,16 @@ public final class PauseDetector {
 
     /**
      * A shorter pause interrupts the reading, and so restarts its time. Without this limit on the restarts, a reader that is
-     * short of CPU would refuse writes for ever after one long pause.
+     * short of CPU would refuse writes for ever after one long pause. Each restart uses at most {@link #MAX_DRAIN_NANOS} of it.
      */
     private static final int MAX_DRAIN_FACTOR = 4;
 
-    private record Pause(long lengthNanos, long drainedNanos, long restartLimitNanos) {}
+    private record Pause(long lengthNanos, long drainedNanos, long restartLimitNanos) {
+        /** Returns what this pause adds to one that begins at {@code startNanos}. */
+        long getUnreadNanos(long startNanos) {
+            return startNanos < Math.min(drainedNanos, restartLimitNanos) ? lengthNanos : 0;
+        }
+    }
 
     private volatile long dueNanos = Long.MAX_VALUE;
     private volatile Pause lastPause = new Pause(0, Long.MIN_VALUE, Long.MIN_VALUE);
@@ -29,13 +34,15 @@ public final class PauseDetector {
         if (isOverdue(dueNanos, nowNanos)) {
             Pause previous = lastPause;
             long overdueNanos = nowNanos - dueNanos;
-            boolean isRestart = nowNanos < previous.restartLimitNanos && getMaxDelayNanos(nowNanos) > overdueNanos;
-            long lengthNanos = isRestart ? previous.lengthNanos : overdueNanos;
+            long earlierNanos = previous.getUnreadNanos(dueNanos);
+            long lengthNanos = earlierNanos + overdueNanos;
             long drainNanos = Math.min(lengthNanos / 4, MAX_DRAIN_NANOS);
             lastPause = new Pause(
                     lengthNanos,
                     nowNanos + drainNanos,
-                    isRestart ? previous.restartLimitNanos : nowNanos + MAX_DRAIN_FACTOR * drainNanos);
+                    earlierNanos > overdueNanos
+                            ? previous.restartLimitNanos + Math.max(0, overdueNanos - MAX_DRAIN_NANOS)
+                            : nowNanos + MAX_DRAIN_FACTOR * drainNanos);
         }
         dueNanos = Math.max(nowNanos, nextNanos);
     }
@@ -45,7 +52,9 @@ public final class PauseDetector {
         long currentDueNanos = dueNanos;
         Pause pause = lastPause;
         return Math.max(
-                isOverdue(currentDueNanos, nowNanos) ? nowNanos - currentDueNanos : 0,
+                isOverdue(currentDueNanos, nowNanos)
+                        ? pause.getUnreadNanos(currentDueNanos) + nowNanos - currentDueNanos
+                        : 0,
                 nowNanos < pause.drainedNanos ? pause.lengthNanos : 0);
     }
 
@@ -53,7 +62,7 @@ public final class PauseDetector {
     public static VelocityException createRefusal() {
         return new VelocityException(
                 ErrorCode.OVERLOADED,
-                "the node was paused for longer than the timeout of the request, which was not logged");
+                "the node was paused or busy for longer than the timeout of the request, which was not logged");
     }
 
     private static boolean isOverdue(long dueNanos, long nowNanos) {

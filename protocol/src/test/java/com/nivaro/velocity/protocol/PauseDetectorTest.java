@@ -22,13 +22,24 @@ class PauseDetectorTest {
     }
 
     @Test
+    void addsThePausesThatBeginBeforeTheInputHasBeenRead() {
+        detector.recordActivity(0, 0);
+        for (long millis : new long[] {5_000, 5_700, 9_000, 9_700}) {
+            long nowNanos = millis * MILLISECOND;
+            assertThat(detector.getMaxDelayNanos(nowNanos)).isEqualTo(nowNanos);
+            detector.recordActivity(nowNanos, nowNanos);
+            assertThat(detector.getMaxDelayNanos(nowNanos)).isEqualTo(nowNanos);
+        }
+    }
+
+    @Test
     void forgetsALongPauseAlthoughShortOnesKeepFollowing() {
         detector.recordActivity(0, 0);
         for (long millis = 3_000; millis < 10_000; millis += 100) {
             detector.recordActivity(millis * MILLISECOND, millis * MILLISECOND);
             assertThat(detector.getMaxDelayNanos(millis * MILLISECOND) / MILLISECOND)
                     .as("millis=%s", millis)
-                    .isEqualTo(millis < 5_000 ? 3_000 : 100);
+                    .isEqualTo(millis <= 5_000 ? millis : 100 + (millis - 5_100) % 400);
         }
     }
 }

@@ -36,6 +36,11 @@ public final class NettyTransport {
         return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
+    /** Returns how long ago the kernel last received data for {@code channel}, or 0 if that is unknown. */
+    public static long getInputAgeMillis(Channel channel) {
+        return channel instanceof EpollSocketChannel socket ? socket.tcpInfo().lastDataRecv() : 0;
+    }
+
     public static Class<? extends Channel> getChannelClass() {
         return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
     }

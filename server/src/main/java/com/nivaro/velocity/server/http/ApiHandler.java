@@ -13,6 +13,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.input.IdempotencyKeys;
 import com.nivaro.velocity.server.security.Caller;
 import com.nivaro.velocity.server.threads.ProcessPauses;
+import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import java.net.SocketAddress;
@@ -60,12 +61,11 @@ final class ApiHandler {
     }
 
     /** Returns a future of {@link MethodNotAllowed} or of a value that {@link ResultJson} renders. Never throws. */
-    CompletableFuture<?> handleRequest(
-            HttpRequest request, ByteWriter body, @Nullable SocketAddress address, ResultCharge charge) {
+    CompletableFuture<?> handleRequest(HttpRequest request, ByteWriter body, Channel channel, ResultCharge charge) {
         try {
             RequestTarget target = RequestTarget.parse(request.uri());
             Route route = Route.find(request.method(), target.segments());
-            Caller caller = access.authorizeRequest(request, address, route, target.segments());
+            Caller caller = access.authorizeRequest(request, channel.remoteAddress(), route, target.segments());
             if (route == null) {
                 throw new VelocityException(ErrorCode.NOT_FOUND, "no route matches the path");
             }
@@ -76,7 +76,7 @@ final class ApiHandler {
             }
             target.requireKnownParameters(route.getParameterNames());
             long startNanos = MonotonicClock.nanoTime();
-            CompletableFuture<?> call = callRoute(route, target, request.headers(), body, caller, charge);
+            CompletableFuture<?> call = callRoute(route, target, request.headers(), body, channel, caller, charge);
             metrics.timeCall(route, startNanos, call);
             return call;
         } catch (RuntimeException exception) {
@@ -97,6 +97,7 @@ final class ApiHandler {
             RequestTarget target,
             HttpHeaders headers,
             ByteWriter body,
+            Channel channel,
             Caller caller,
             ResultCharge charge) {
         List<String> path = target.segments();
@@ -105,18 +106,18 @@ final class ApiHandler {
                 append(
                         path.get(3),
                         StrictJsonReader.parseBody(body, RequestBodies::readAppend),
-                        getAppendOptions(target, 0),
+                        getAppendOptions(target, 0, channel),
                         caller,
                         charge,
                         HttpConnection.UNCOUNTED_BYTES);
-            case APPEND_BATCH -> appendBatch(path.get(3), target, body, caller, charge);
+            case APPEND_BATCH -> appendBatch(path.get(3), target, body, channel, caller, charge);
             case READ_KEY -> client.readAsync(path.get(3), path.get(5), path.get(6), getReadOptions(target));
             case READ_KEYS -> readKeys(path.get(3), target, body, charge);
             case READ_EVENT ->
                 client.readEventAsync(path.get(3), path.get(5), path.get(6), path.get(8), getReadOptions(target))
                         .thenApply(result -> result.event() == null ? Problem.createMissingEvent(result) : result);
             case READ_STATE -> client.readStateAsync(path.get(3), path.get(5), path.get(6), getReadOptions(target));
-            case DECIDE -> decide(path.get(3), path.get(5), target, headers, body);
+            case DECIDE -> decide(path.get(3), path.get(5), target, headers, body, channel);
             case FIND_OUTCOME ->
                 client.findOutcomeAsync(path.get(3), path.get(5), path.get(7), getReadOptions(target))
                         .thenApply(outcome -> outcome.orElseThrow(() -> new VelocityException(
@@ -163,9 +164,9 @@ final class ApiHandler {
     }
 
     private CompletableFuture<?> appendBatch(
-            String stream, RequestTarget target, ByteWriter body, Caller caller, ResultCharge charge) {
+            String stream, RequestTarget target, ByteWriter body, Channel channel, Caller caller, ResultCharge charge) {
         Batch<RequestBodies.Append> appends = new Batch<>(body, "events", RequestBodies::readAppend);
-        AppendOptions options = getAppendOptions(target, appends.getSize());
+        AppendOptions options = getAppendOptions(target, appends.getSize(), channel);
         return appends.callForEach(append -> append(stream, append, options, caller, charge, 0), charge);
     }
 
@@ -193,7 +194,12 @@ final class ApiHandler {
     }
 
     private CompletableFuture<?> decide(
-            String stream, String decision, RequestTarget target, HttpHeaders headers, ByteWriter body) {
+            String stream,
+            String decision,
+            RequestTarget target,
+            HttpHeaders headers,
+            ByteWriter body,
+            Channel channel) {
         List<String> keys = headers.getAll(IDEMPOTENCY_KEY_HEADER);
         if (keys.size() != 1) {
             throw StrictJsonReader.createInputError("header '%s' is required exactly once, but occurs %s times"
@@ -203,7 +209,7 @@ final class ApiHandler {
         DecisionRequest request =
                 StrictJsonReader.parseBody(body, json -> RequestBodies.readDecision(json, decision, idempotencyKey));
         DecisionRequest timedRequest =
-                request.withTimeout(ProcessPauses.shortenTimeout(target.getTimeout(DEFAULT_TIMEOUT_MILLIS)));
+                request.withTimeout(ProcessPauses.shortenTimeout(target.getTimeout(DEFAULT_TIMEOUT_MILLIS), channel));
         if (IdempotencyKeys.isSingleHeaderValue(idempotencyKey)) {
             return client.decideAsync(stream, timedRequest);
         }
@@ -227,9 +233,9 @@ final class ApiHandler {
     }
 
     /** The default timeout grows by one millisecond per event of a batch. */
-    private static AppendOptions getAppendOptions(RequestTarget target, int batchSize) {
+    private static AppendOptions getAppendOptions(RequestTarget target, int batchSize, Channel channel) {
         return new AppendOptions(
-                ProcessPauses.shortenTimeout(target.getTimeout(DEFAULT_TIMEOUT_MILLIS + batchSize)),
+                ProcessPauses.shortenTimeout(target.getTimeout(DEFAULT_TIMEOUT_MILLIS + batchSize), channel),
                 target.getValues("include"),
                 target.getBoolean("exclude_current"));
     }

@@ -223,7 +223,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         responding = true;
         // Rendering happens on this connection's thread, to keep it off the client's single I/O thread.
         ResultCharge charge = new ResultCharge(budget);
-        api.handleRequest(head, body, context.channel().remoteAddress(), charge)
+        api.handleRequest(head, body, context.channel(), charge)
                 .whenCompleteAsync(
                         (result, failure) -> {
                             charge.releaseBytes();

@@ -2,6 +2,8 @@ package com.nivaro.velocity.server.threads;
 
 import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.PauseDetector;
+import com.nivaro.velocity.transport.NettyTransport;
+import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -10,6 +12,9 @@ import java.util.concurrent.locks.LockSupport;
 public final class ProcessPauses {
     private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final PauseDetector DETECTOR = new PauseDetector();
+
+    /** A shorter wait is ordinary load, or is within the time for which the detector reports a pause. */
+    private static final long MIN_INPUT_AGE_MILLIS = 500;
 
     static {
         recordActivity();
@@ -32,7 +37,17 @@ public final class ProcessPauses {
      * @throws com.nivaro.velocity.protocol.VelocityException if nothing does
      */
     public static Duration shortenTimeout(Duration timeout) {
-        long delayNanos = DETECTOR.getMaxDelayNanos(MonotonicClock.nanoTime());
+        return subtractDelay(timeout, 0);
+    }
+
+    /** As {@link #shortenTimeout(Duration)}, and also counts the wait since the write reached {@code channel}. */
+    public static Duration shortenTimeout(Duration timeout, Channel channel) {
+        long ageMillis = NettyTransport.getInputAgeMillis(channel);
+        return subtractDelay(timeout, ageMillis < MIN_INPUT_AGE_MILLIS ? 0 : TimeUnit.MILLISECONDS.toNanos(ageMillis));
+    }
+
+    private static Duration subtractDelay(Duration timeout, long minDelayNanos) {
+        long delayNanos = Math.max(minDelayNanos, DETECTOR.getMaxDelayNanos(MonotonicClock.nanoTime()));
         Duration remaining = timeout.minusNanos(delayNanos);
         if (delayNanos > 0 && remaining.toMillis() <= 0) {
             throw PauseDetector.createRefusal();

@@ -94,6 +94,14 @@ class HttpProtocolTest {
     }
 
     @Test
+    void refusesAWriteWhoseTimeoutHasPassedSinceItReachedTheSocket() throws IOException {
+        http.send(RawHttpConnection.formatRequest("GET", "/v1/status?timeout_ms=1500", "")
+                + RawHttpConnection.formatRequest("POST", EVENTS + "?timeout_ms=1000", "{'id':'a','fields':{}}"));
+        http.readResponse();
+        http.readResponse().requireProblem(429, "overloaded", "was not logged");
+    }
+
+    @Test
     void answersAcceptedRequestsBeforeItStops() throws IOException {
         try (var idle = new RawHttpConnection(gateway.getAddress().getPort())) {
             idle.get("/healthz").requireOk();
