@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -72,6 +73,75 @@ final class StorageFailureTest {
                 checkpoint.join();
                 waitUntil("the cluster is healthy", () -> client.getStatus().isHealthy());
             }
+        }
+    }
+
+    @Test
+    void keepsTheLogsOfTwoUnreadableManifestsBesideALaggingReplica() throws IOException {
+        try (InProcessCluster cluster = new InProcessCluster(directory, "")) {
+            for (int number = 0; number < 2; number++) {
+                cluster.stopAllNodes();
+                cluster.startAllNodes();
+                try (VelocityClient client = cluster.connectClient()) {
+                    client.append(STREAM, createEvent(number));
+                    client.checkpoint();
+                }
+            }
+            waitUntil(
+                    "the logs no longer start at their first entry",
+                    () -> !hasFirstLogSegment(1) && !hasFirstLogSegment(2));
+            cluster.stopNode(3);
+            try (VelocityClient client = cluster.connectClient()) {
+                IntStream.range(2, 120).forEach(number -> client.append(STREAM, createEvent(number)));
+            }
+            for (int nodeId : List.of(1, 2)) {
+                // This fails the checkpoint of a clean stop, so that only the log has the event.
+                Files.createDirectories(getStateDirectory(nodeId).resolve("partition-0/manifest.tmp/child"));
+            }
+
+            restartWithFlippedManifests(cluster, "partition-0");
+            try (VelocityClient client = cluster.connectClient()) {
+                waitUntil(
+                        "both replicas wait for their manifests",
+                        () -> client.getStatus().problems().stream()
+                                        .filter(problem -> problem.contains("repair its manifest"))
+                                        .count()
+                                == 2);
+            }
+            restartWithFlippedManifests(cluster, "partition-0.damaged");
+
+            try (VelocityClient client = cluster.connectClient()) {
+                cluster.acceptDataLoss(client);
+                assertThat(IntStream.range(0, 120)
+                                .mapToLong(number -> client.read(STREAM, "card", "card-" + number)
+                                        .aggregates()
+                                        .getLong("count_5m")))
+                        .containsOnly(1L);
+            }
+        }
+    }
+
+    private Path getStateDirectory(int nodeId) {
+        return directory.resolve("data-" + nodeId + "/state");
+    }
+
+    private boolean hasFirstLogSegment(int nodeId) {
+        return Stream.of(directory.resolve("data-" + nodeId + "/wal").toFile().list())
+                .anyMatch(name -> name.matches("0+1-.*\\.wal"));
+    }
+
+    /** Flips one bit of the manifests of nodes 1 and 2. A second call repairs them. */
+    private void restartWithFlippedManifests(InProcessCluster cluster, String directoryName) throws IOException {
+        cluster.stopAllNodes();
+        for (int nodeId : List.of(1, 2)) {
+            Path manifest = getStateDirectory(nodeId).resolve(directoryName).resolve("manifest");
+            Directories.deleteRecursively(manifest.resolveSibling("manifest.tmp"));
+            byte[] content = Files.readAllBytes(manifest);
+            content[content.length / 2] ^= 1;
+            Files.write(manifest, content);
+        }
+        for (int nodeId : InProcessCluster.NODE_IDS) {
+            cluster.startNode(nodeId);
         }
     }
 

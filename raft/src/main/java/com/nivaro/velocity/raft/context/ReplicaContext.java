@@ -6,6 +6,7 @@ import com.nivaro.velocity.raft.log.ConfigurationHistory;
 import com.nivaro.velocity.raft.log.FileIdentity;
 import com.nivaro.velocity.raft.log.GenerationState;
 import com.nivaro.velocity.raft.log.HardState;
+import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.raft.log.RaftLog;
 import com.nivaro.velocity.raft.log.RecoveredLog;
@@ -51,6 +52,9 @@ public final class ReplicaContext {
 
     public final FileIdentity fileIdentity;
 
+    /** See {@link RecoveredLog#detachedEnd}. */
+    public final LogPosition detachedLogEnd;
+
     /** Identifies the current verification. It equals {@link #incarnation} until the disk turns out to be old. */
     public long nonce;
 
@@ -93,6 +97,7 @@ public final class ReplicaContext {
         incarnation = random.nextLong();
         nonce = incarnation;
         fileIdentity = recovered.fileIdentity();
+        detachedLogEnd = recovered.detachedEnd();
         writes = new WriteTracker(options.diskTimeoutNanos());
         electionBackoff = new ElectionBackoff(options.electionTimeoutNanos());
         rounds = new FreshnessRounds(options, nowNanos);

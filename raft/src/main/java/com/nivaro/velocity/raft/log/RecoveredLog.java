@@ -11,15 +11,26 @@ import java.util.List;
  *     those that stay on disk
  * @param suspensionPeerId what the marker holds from {@link LogStorage#setSuspended}, or {@code NO_NODE}
  * @param fileIdentity changes when the log's files are copied
+ * @param detachedEnd the end of a log that stays on disk while its checkpoint is unreadable, or {@link LogPosition#START}
  */
 public record RecoveredLog(
         byte[] hardState,
         List<LogEntry> entries,
         Condition condition,
         int suspensionPeerId,
-        FileIdentity fileIdentity) {
+        FileIdentity fileIdentity,
+        LogPosition detachedEnd) {
     public RecoveredLog(byte[] hardState, List<LogEntry> entries, Condition condition, int suspensionPeerId) {
         this(hardState, entries, condition, suspensionPeerId, FileIdentity.UNKNOWN);
+    }
+
+    public RecoveredLog(
+            byte[] hardState,
+            List<LogEntry> entries,
+            Condition condition,
+            int suspensionPeerId,
+            FileIdentity fileIdentity) {
+        this(hardState, entries, condition, suspensionPeerId, fileIdentity, LogPosition.START);
     }
 
     public RecoveredLog(byte[] hardState, List<LogEntry> entries, Condition condition) {

@@ -151,6 +151,7 @@ public final class Verification {
         LogPosition best = log.getLastPosition();
         for (Map.Entry<Integer, Peer> entry : peers.entrySet()) {
             if (isAnswering(entry.getValue())
+                    && !wouldLoseDetachedEntries(entry.getValue())
                     && entry.getValue().latestPosition().isAfter(best)) {
                 bestPeerId = entry.getKey();
                 best = entry.getValue().latestPosition();
@@ -205,6 +206,11 @@ public final class Verification {
         if (context.isMarkerUnconfirmed) {
             return "waiting for another verified or restarted replica to confirm that this disk is current";
         }
+        if (findCopySource() == NO_NODE && peers.values().stream().anyMatch(this::wouldLoseDetachedEntries)) {
+            return ("the checkpoint was set aside as unreadable, and no peer has all of the log that follows it; repair its"
+                            + " manifest and restart this node, or run %s on it, which may lose acknowledged writes")
+                    .formatted(COMMAND);
+        }
         if (context.getOwnMask() == 0) {
             return context.getOwnerNodeId() == NO_NODE
                     ? "new replica: waiting for an owner"
@@ -231,6 +237,11 @@ public final class Verification {
         return sourceId == NO_NODE
                 ? "verifying that this disk is current"
                 : "catching up with the log of node %s".formatted(sourceId);
+    }
+
+    /** Returns whether a copy from {@code peer} would replace later entries that a repaired manifest makes usable again. */
+    private boolean wouldLoseDetachedEntries(Peer peer) {
+        return !isDataLossAccepted && log.getLastIndex() == 0 && context.detachedLogEnd.isAfter(peer.latestPosition());
     }
 
     /** A peer that has lost its disk cannot vouch for the marker, and is rebuilt only once the third replica has. */

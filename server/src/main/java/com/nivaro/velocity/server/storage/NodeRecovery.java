@@ -89,9 +89,18 @@ public final class NodeRecovery {
         }
         Map<Integer, LogPosition> positions = listPositions(config, checkpoints, metadata);
         // A reopened store has another position. A repeated scan also reports a failure.
-        return positions.equals(scannedPositions) && scan.state() == Future.State.SUCCESS
-                ? WriteAheadLog.open(scan.resultNow(), FatalErrors::haltProcess)
-                : openLog(config, logDirectory, positions);
+        WalScan currentScan = positions.equals(scannedPositions) && scan.state() == Future.State.SUCCESS
+                ? scan.resultNow()
+                : WalScan.scanDirectory(createLogOptions(config, logDirectory), positions);
+        for (StoredPartition stored : checkpoints.partitions().values()) {
+            int partition = stored.partition();
+            if (stored.store().getCheckpoint() == null
+                    && !currentScan.hasEntries(partition)
+                    && storage.hasQuarantinedStore(partition)) {
+                currentScan.retainDetachedLog(partition);
+            }
+        }
+        return WriteAheadLog.open(currentScan, FatalErrors::haltProcess);
     }
 
     public static WriteAheadLog openLog(

@@ -44,6 +44,11 @@ public final class BackupSnapshot {
 
     /** Serves one {@link BackupReceiver#receivePartition} call. {@code settings} go into the backup's catalog. */
     public void sendFiles(InputStream input, OutputStream output, byte[] settings) throws IOException {
+        store.runSend(() -> trySendFiles(input, output, settings));
+    }
+
+    /** Returns false if the receiver found the files damaged. */
+    private boolean trySendFiles(InputStream input, OutputStream output, byte[] settings) throws IOException {
         var stream = new TransferStream(input, output);
         var listing = new ByteWriter().writeByte(TransferStream.VERSION).writeSizedBytes(settings);
         listing.writeVarLong(files.size());
@@ -62,9 +67,7 @@ public final class BackupSnapshot {
                 file.sendContent(stream, directory.resolve(file.name()), pacer);
             }
         }
-        if (!stream.receiveBoolean()) {
-            store.verifyChecksums();
-        }
+        return stream.receiveBoolean();
     }
 
     public void deleteFiles() throws IOException {

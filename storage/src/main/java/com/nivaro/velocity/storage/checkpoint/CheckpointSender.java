@@ -5,6 +5,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.storage.checkpoint.CheckpointSnapshot.Offer;
+import com.nivaro.velocity.storage.file.IoErrorKind;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.io.InputStream;
@@ -68,7 +69,9 @@ final class CheckpointSender {
             }
             isIntact = stream.receiveBoolean();
         } catch (IOException failure) {
-            deleteSnapshot(pin.getAndSet(new Pin(snapshot, MonotonicClock.nanoTime())));
+            Pin failed = new Pin(snapshot, MonotonicClock.nanoTime());
+            // The links to an unreadable file would outlive its repair.
+            deleteSnapshot(IoErrorKind.classifyFailure(failure).isDamage() ? failed : pin.getAndSet(failed));
             throw failure;
         }
         deleter.deleteDirectory(snapshot.directory());

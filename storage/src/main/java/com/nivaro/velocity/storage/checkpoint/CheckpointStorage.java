@@ -122,6 +122,13 @@ public final class CheckpointStorage implements AutoCloseable {
         return openPartition(partition);
     }
 
+    /** Returns whether a reset has set files of the partition aside, and no copy has replaced them. */
+    public boolean hasQuarantinedStore(int partition) throws IOException {
+        return !new QuarantinedStores(partition, getPaths(partition))
+                .listDirectories()
+                .isEmpty();
+    }
+
     public IoScheduler getScheduler() {
         return scheduler;
     }

@@ -61,6 +61,12 @@ public final class PartitionStore implements CheckpointContent, AutoCloseable {
     /** False from an attempt to replace the manifest until one succeeds; the disk may then hold either version. */
     private boolean isManifestDurable = true;
 
+    /** The sending end of a copy of one of this store's snapshots. */
+    public interface SnapshotSend {
+        /** Returns false if the receiver found the files damaged. */
+        boolean sendFiles() throws IOException;
+    }
+
     private interface StoreAction<T extends @Nullable Object> {
         T applyTo(StoreDirectory store) throws IOException;
     }
@@ -207,7 +213,21 @@ public final class PartitionStore implements CheckpointContent, AutoCloseable {
 
     /** Serves one {@link #receiveCheckpoint} call of another replica. The caller sets timeouts and closes the streams. */
     public void sendCheckpoint(InputStream input, OutputStream output, Pacer pacer) throws IOException {
-        if (!sender.sendSnapshot(input, output, pacer, this::createSnapshot)) {
+        runSend(() -> sender.sendSnapshot(input, output, pacer, this::createSnapshot));
+    }
+
+    /** Runs {@code send}, and verifies this store if either end has found the files damaged. */
+    public void runSend(SnapshotSend send) throws IOException {
+        boolean isIntact;
+        try {
+            isIntact = send.sendFiles();
+        } catch (IOException failure) {
+            if (!hasDamage && IoErrorKind.classifyFailure(failure).isDamage()) {
+                verifyChecksums();
+            }
+            throw failure;
+        }
+        if (!isIntact) {
             verifyChecksums();
         }
     }

@@ -6,6 +6,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.storage.file.DirectInputStream;
 import com.nivaro.velocity.storage.file.DirectOutputStream;
+import com.nivaro.velocity.storage.file.IoErrorKind;
 import com.nivaro.velocity.storage.file.Pacer;
 import com.nivaro.velocity.storage.file.PrivateFiles;
 import com.nivaro.velocity.storage.migration.ReleasedManifest;
@@ -101,6 +102,12 @@ public record TransferFile(String name, long byteCount) {
                 stream.sendBoolean(isPresent);
                 offset = isPresent ? end : offset;
             }
+        } catch (IOException failure) {
+            // Every later attempt would read the same bad sector.
+            if (IoErrorKind.classifyFailure(failure).isDamage()) {
+                Files.delete(path);
+            }
+            throw failure;
         }
         return offset;
     }

@@ -34,7 +34,8 @@ record CopyEvidence(FileIdentity directoryIdentity, boolean isLastSegmentCopied)
                 log.entries(),
                 isLastSegmentCopied && log.condition() == Condition.UNVERIFIED ? Condition.COPIED : log.condition(),
                 log.suspensionPeerId(),
-                directoryIdentity);
+                directoryIdentity,
+                log.detachedEnd());
     }
 
     private static boolean isCopied(Path file) throws IOException {

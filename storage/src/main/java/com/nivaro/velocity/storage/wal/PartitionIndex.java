@@ -3,6 +3,7 @@ package com.nivaro.velocity.storage.wal;
 import com.nivaro.velocity.raft.log.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The durable state of one partition's log: its hard state, and the location of each stored entry in 12 bytes. The
@@ -33,6 +34,9 @@ final class PartitionIndex {
     private long checkpointIndex;
     private long peerNeededIndex;
 
+    /** See {@code RecoveredLog#detachedEnd}. That log pins all segments until an entry or a checkpoint replaces it. */
+    private @Nullable LogPosition detachedEnd;
+
     PartitionIndex(int partition, long checkpointIndex) {
         this.partition = partition;
         this.checkpointIndex = checkpointIndex;
@@ -48,7 +52,8 @@ final class PartitionIndex {
                 appendLocation(record, segmentNumber, offset);
             }
             case WalRecord.END_POSITION -> {
-                return moveEnd(record.index(), record.epoch());
+                return moveEnd(record.index(), record.epoch())
+                        || (detachedEnd != null && detachedEnd.index() == record.index());
             }
             case WalRecord.HARD_STATE -> {
                 hardState = record.payload();
@@ -73,7 +78,9 @@ final class PartitionIndex {
 
     /** Adds the records that start a segment, which make every earlier record except the entries redundant. */
     synchronized void addPreamble(List<WalRecord> records) {
-        records.add(WalRecord.createEndPosition(partition, epochs.getLastIndex(), epochs.getLastEpoch()));
+        LogPosition end =
+                detachedEnd == null ? new LogPosition(epochs.getLastIndex(), epochs.getLastEpoch()) : detachedEnd;
+        records.add(WalRecord.createEndPosition(partition, end.index(), end.epoch()));
         records.add(WalRecord.createHardState(partition, hardState));
         if (lost) {
             records.add(WalRecord.createLossFlag(partition));
@@ -102,7 +109,7 @@ final class PartitionIndex {
 
     /** Returns the oldest segment that recovery needs, or {@link #NO_SEGMENT}. */
     synchronized int findUncheckpointedSegment() {
-        return findSegment(checkpointIndex + 1);
+        return detachedEnd == null ? findSegment(checkpointIndex + 1) : 0;
     }
 
     /** Returns the oldest segment that a peer needs, or {@link #NO_SEGMENT}. */
@@ -132,6 +139,10 @@ final class PartitionIndex {
         lost = isLost;
     }
 
+    synchronized void setDetachedEnd(LogPosition end) {
+        detachedEnd = end;
+    }
+
     private int findSegment(long fromIndex) {
         long index = Math.max(fromIndex, firstIndex);
         return index > epochs.getLastIndex() ? NO_SEGMENT : locations[getSlot(index, capacity) + SEGMENT_FIELD];
@@ -148,6 +159,7 @@ final class PartitionIndex {
         } else {
             return false;
         }
+        detachedEnd = null;
         return true;
     }
 

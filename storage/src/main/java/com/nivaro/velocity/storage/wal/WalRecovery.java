@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.wal;
 
+import com.nivaro.velocity.raft.log.FileIdentity;
 import com.nivaro.velocity.raft.log.LogEntry;
 import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.log.RecoveredLog;
@@ -13,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
@@ -36,6 +38,10 @@ final class WalRecovery {
         final PartitionIndex index;
         final RecoveredEntries entries;
         boolean hasGap;
+        boolean retainsDetachedLog;
+
+        /** The end of the log according to its last record, even after a gap. */
+        LogPosition end = LogPosition.START;
 
         PartitionScan(int partition, LogPosition checkpoint, AtomicLong remainingBytes) {
             this.checkpoint = checkpoint;
@@ -108,6 +114,10 @@ final class WalRecovery {
         return scan != null && !scan.entries.getEntries().isEmpty();
     }
 
+    void retainDetachedLog(int partition) {
+        Objects.requireNonNull(scans.get(partition)).retainsDetachedLog = true;
+    }
+
     long getLastSequence() {
         return lastGroup == null ? 0 : lastGroup.sequence();
     }
@@ -130,6 +140,10 @@ final class WalRecovery {
             if (scan.hasGap) {
                 LOGGER.warn("partition {} lacks entries after checkpoint index {}", partition, scan.checkpoint.index());
             }
+            boolean isDetached = scan.hasGap && scan.retainsDetachedLog;
+            if (isDetached) {
+                scan.index.setDetachedEnd(scan.end);
+            }
             Condition condition;
             if (allLost || scan.hasGap) {
                 condition = Condition.LOST;
@@ -147,7 +161,12 @@ final class WalRecovery {
             logs.put(
                     partition,
                     new RecoveredLog(
-                            scan.index.getHardState(), entries, condition, marker.getSuspensionPeerId(partition)));
+                            scan.index.getHardState(),
+                            entries,
+                            condition,
+                            marker.getSuspensionPeerId(partition),
+                            FileIdentity.UNKNOWN,
+                            isDetached ? scan.end : LogPosition.START));
         });
         return logs;
     }
@@ -209,6 +228,7 @@ final class WalRecovery {
             return;
         }
         scan.hasGap = !applied;
+        scan.end = new LogPosition(record.index(), record.epoch());
         if (applied) {
             scan.entries.truncateAfter(isEntry ? record.index() - 1 : record.index());
             if (isEntry) {

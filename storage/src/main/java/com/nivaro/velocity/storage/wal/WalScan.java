@@ -32,6 +32,11 @@ public final class WalScan {
         return scan;
     }
 
+    /** Keeps the entries of a partition whose checkpoint has been set aside on disk, for a start that takes it back. */
+    public void retainDetachedLog(int partition) {
+        recovery.retainDetachedLog(partition);
+    }
+
     /** Returns whether the log has an entry that follows the checkpoint of {@code partition}. */
     public boolean hasEntries(int partition) {
         return recovery.hasEntries(partition);

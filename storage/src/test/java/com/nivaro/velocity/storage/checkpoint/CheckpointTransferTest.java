@@ -200,6 +200,22 @@ class CheckpointTransferTest {
     }
 
     @Test
+    void recordsDamageAndDropsTheSnapshotWhenTheSenderCannotReadAFile() throws Exception {
+        // The sender keeps the snapshot of a failed transfer.
+        assertThatIOException().isThrownBy(() -> transferCheckpoint(2, 100_000));
+        for (Path file : source.findFiles("window-3")) {
+            // Reading a directory fails with EISDIR, which has the same kind as EIO.
+            Files.delete(file);
+            Files.createDirectories(file.resolve("child"));
+        }
+
+        assertThatIOException().isThrownBy(() -> transferCheckpoint(2, NO_FAULT));
+
+        assertThat(source.store.hasDamage()).isTrue();
+        assertThat(source.findFiles("window-3")).hasSize(1);
+    }
+
+    @Test
     void rejectsInvalidFileNamesAndSizes() throws IOException {
         for (TransferFile file : List.of(
                 new TransferFile("../manifest", 1),
