@@ -13,3 +13,4 @@ then answers `unknown_stream`, which is wrong in the first. Nor can `schema appl
 reads of a cut-off zone, and all service while the metadata group is down. Both are promised to them.
 
 **Test.** `SchemaConfirmationTest.givesAClientOfAnEarlierReleaseNoOutdatedSchema` in `server` shows the outdated descriptor that such a client gets, and is expected to fail. The remedy is to upgrade the client.
+On real nodes, the clients of both releases answered `unknown_stream` in that case, and the current one `no_quorum`.
