@@ -33,6 +33,7 @@ public record TextFormat(@Nullable Set<String> nullValues, boolean trims, boolea
     private static final Pattern FLOATING_POINT_KEY = Pattern.compile("-?[0-9]+\\.0+|" + FLOATING_POINT);
     private static final Pattern SPREADSHEET_ERROR =
             Pattern.compile("#(N/A|NAME\\?|(REF|VALUE|NUM|NULL|DIV/0)!|#{2,})");
+    private static final Pattern TOTALS_LABEL = Pattern.compile("(?i)((grand |sub[- ]?)?totals?|sum):?");
     private static final Pattern SPREADSHEET_TEXT_MARKER = Pattern.compile("'[0-9]+");
 
     /** Unlike {@link String#strip}, also removes no-break and zero-width spaces, and byte order marks. */
@@ -78,7 +79,7 @@ public record TextFormat(@Nullable Set<String> nullValues, boolean trims, boolea
         }
         String damage = findDamage(text, isKey);
         if (damage == null && isCell) {
-            damage = findCellDamage(text);
+            damage = findCellDamage(name, text);
         }
         if (damage != null) {
             throw createInputError("%s %s, or set --verbatim if it is correct".formatted(name, damage));
@@ -110,7 +111,10 @@ public record TextFormat(@Nullable Set<String> nullValues, boolean trims, boolea
                 : null;
     }
 
-    private static @Nullable String findCellDamage(String text) {
+    private static @Nullable String findCellDamage(String name, String text) {
+        if (name.equals("id") && TOTALS_LABEL.matcher(text).matches()) {
+            return "is the label of a row of totals; remove that row";
+        }
         char last = text.charAt(text.length() - 1);
         if (last == END_OF_FILE_CHARACTER) {
             return "ends with Ctrl-Z, which Windows tools append to a file; remove it";

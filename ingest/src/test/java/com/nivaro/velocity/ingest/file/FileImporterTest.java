@@ -364,6 +364,14 @@ final class FileImporterTest implements FileImporter.Listener {
         assertThat(rejections).singleElement().asString().contains(expectedMessage);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Total", "GRAND TOTAL:", "Subtotal", "Sum"})
+    void rejectsARowOfTotalsButNoMerchantOfThatName(String label) throws IOException {
+        assertThat(readColumn(HEADER + "1,4000,%s,5\n2,4001,7,6\n%1$s,8001,7,11".formatted(label), "id"))
+                .containsExactly("1", "2");
+        assertThat(rejections).singleElement().asString().startsWith("4: id is the label of a row of totals");
+    }
+
     @Test
     void readsTextFormulas() throws IOException {
         String header = "id,card,merchant,amount,country\n";
