@@ -27,12 +27,20 @@ final class DeltaFetcher {
 
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    /** A sender can be unable to read its spilled deltas. After this many timeouts, the next zone's replica is asked. */
+    private static final int MAX_TIMEOUT_COUNT = 10;
+
     /** What one owner lacks of one source. */
     static final class Lag {
         private final DeltaReceiver receiver;
         private final int source;
         private long announcedSequence;
         private boolean isQueued;
+        private int timeoutCount;
+
+        /** How often another replica was chosen since the owner last lacked nothing. */
+        private int failoverCount;
+
         private @Nullable Attempt attempt;
 
         Lag(DeltaReceiver receiver, int source) {
@@ -71,6 +79,9 @@ final class DeltaFetcher {
     }
 
     void recordLag(Lag lag, long announcedSequence) {
+        if (lag.failoverCount > 0 && lag.estimateBatchBytes() == 0) {
+            lag.failoverCount = 0;
+        }
         lag.announcedSequence = Math.max(lag.announcedSequence, announcedSequence);
         if (!lag.isQueued && lag.attempt == null) {
             enqueueLag(lag);
@@ -85,6 +96,7 @@ final class DeltaFetcher {
     /** The work of a batch follows its {@code deltaCount}, so the bytes of large strings count only in part. */
     void recordProgress(Lag lag, int batchBytes, long deltaCount) {
         creditBytes -= Math.min(batchBytes, deltaCount * MAX_FULLY_COUNTED_BYTES + batchBytes / LARGE_DELTA_DIVISOR);
+        lag.timeoutCount = 0;
         if (lag.attempt != null) {
             endAttempt(lag.attempt);
         }
@@ -97,6 +109,10 @@ final class DeltaFetcher {
         while (!attempts.isEmpty() && attempts.getFirst().retryNanos <= nowNanos) {
             Attempt attempt = attempts.remove();
             if (attempt.equals(attempt.lag.attempt)) {
+                if (++attempt.lag.timeoutCount == MAX_TIMEOUT_COUNT) {
+                    attempt.lag.timeoutCount = 0;
+                    attempt.lag.failoverCount++;
+                }
                 endAttempt(attempt);
             }
         }
@@ -127,6 +143,9 @@ final class DeltaFetcher {
             return;
         }
         int nodeId = suppliers.findSender(lag.source, nowNanos);
+        if (nodeId != NodeAddress.NO_NODE && lag.failoverCount > 0) {
+            nodeId = suppliers.getReplicaNodeId(lag.source, lag.failoverCount);
+        }
         boolean canSend = nodeId != NodeAddress.NO_NODE && messenger.isWritable(nodeId) && lag.receiver.canLog();
         if (canSend) {
             long loggedSequence = lag.receiver.getLoggedSequence(lag.source);

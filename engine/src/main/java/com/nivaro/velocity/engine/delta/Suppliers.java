@@ -61,6 +61,14 @@ final class Suppliers {
                 : NodeAddress.NO_NODE;
     }
 
+    /** Returns the node of the replica of {@code source} in zone {@code zoneIndex}, modulo the number of zones. */
+    int getReplicaNodeId(int source, int zoneIndex) {
+        return context.getLayout()
+                .getReplicas(source)
+                .get(Math.floorMod(zoneIndex, ClusterLayout.ZONE_COUNT))
+                .id();
+    }
+
     void recordSender(int source, int nodeId, long nowNanos) {
         lastSenderIds[source] = nodeId;
         lastStatementNanos[source] = nowNanos;

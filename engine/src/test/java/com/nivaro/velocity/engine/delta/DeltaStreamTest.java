@@ -75,6 +75,23 @@ class DeltaStreamTest {
     }
 
     @Test
+    void asksTheOtherReplicasWhileTheSenderDoesNotAnswer() {
+        byte[] batch = createNextBatch();
+        receiver.recordNotice(0, 2);
+        long millis = 0;
+        do {
+            millis += 20;
+            assertThat(millis).as("the time until node 3 is asked").isLessThan(1_000);
+            suppliers.recordSender(0, 2, millis * MILLISECOND);
+            countRequestsAt(millis);
+        } while (host.takeMessageTypes(3).isEmpty());
+
+        receiver.receiveBatch(0, new ByteReader(batch), FeatureGate.FIRST_LEVEL, 0);
+        countRequestsAt(millis + 1);
+        assertThat(host.takeMessageTypes(3)).as("requests for the next batch").hasSize(1);
+    }
+
+    @Test
     void logsEachDeltaOnceAndInOrder() {
         byte[] first = createNextBatch();
         byte[] second = createNextBatch();
