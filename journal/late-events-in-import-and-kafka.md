@@ -11,6 +11,7 @@ stale record would block a stream that has a `required_decision`. Calendar windo
 
 **Tests.** `ConsumerLoopTest.stopsAtARecordThatIsTooLateForItsDecision` and `FileImporterTest.stopsAtARowThatIsTooLateForItsDecision` failed before.
 
-**Cost.** A connector without `--reject-late` also stops at a record that crosses the end of a calendar window in flight.
+**Cost.** A connector without `--reject-late` stops at a late record whose Kafka timestamp is over 10 s old. The first version of the fix stopped at younger ones too,
+and so at the end of every calendar window; `ConsumerLoopTest.deadLettersALateRecordOnlyIfItHasNotWaitedInKafka` failed with it.
 
 **Elsewhere.** An event that is older than its stream's retention is still rejected: it would have expired by now in any case.

@@ -26,6 +26,9 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
     private static final Duration BUSY_POLL_TIMEOUT = Duration.ofMillis(2);
     private static final Duration IDLE_POLL_TIMEOUT = Duration.ofMillis(100);
 
+    /** A younger record is not late because of an outage. Some cross the end of every calendar window in flight. */
+    private static final Duration MAX_NORMAL_DELAY = Duration.ofSeconds(10);
+
     private final Consumer<byte[], byte[]> consumer;
     private final DeadLetterWriter deadLetters;
     private final RejectionLog rejections;
@@ -63,6 +66,7 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
         }
         if (!mapping.rejectsLateEvents()) {
             pipeline.stopAtLateEvents(
+                    record -> System.currentTimeMillis() - record.timestamp() > MAX_NORMAL_DELAY.toMillis(),
                     record -> "record %s-%s@%s".formatted(record.topic(), record.partition(), record.offset()));
         }
         this.progress = progress;

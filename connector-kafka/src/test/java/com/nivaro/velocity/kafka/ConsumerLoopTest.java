@@ -341,6 +341,22 @@ final class ConsumerLoopTest {
     }
 
     @Test
+    void deadLettersALateRecordOnlyIfItHasNotWaitedInKafka() {
+        var refusal = new VelocityException(
+                ErrorCode.INVALID_INPUT, "time is before the current window of an aggregate that the decision reads");
+        for (long ageMillis : new long[] {-600_000, 60_000}) {
+            consumer.addRecord(createRecord(
+                    VALID.getBytes(UTF_8), System.currentTimeMillis() - ageMillis, TimestampType.CREATE_TIME));
+        }
+        loop.pollRecords();
+        appends.getFirst().completeExceptionally(refusal);
+        loop.pollRecords();
+        appends.getLast().completeExceptionally(refusal);
+        assertThatThrownBy(loop::pollRecords).hasMessageContaining("charges-0@1");
+        assertThat(producer.history()).hasSize(1);
+    }
+
+    @Test
     void commitsTheStartOfAnIdlePartition() {
         consumer.updateBeginningOffsets(Map.of(PARTITION, 7L));
         loop.pollRecords();
@@ -636,12 +652,16 @@ final class ConsumerLoopTest {
     }
 
     private ConsumerRecord<byte[], byte[]> createRecord(byte[] value) {
+        return createRecord(value, ConsumerRecord.NO_TIMESTAMP, TimestampType.NO_TIMESTAMP_TYPE);
+    }
+
+    private ConsumerRecord<byte[], byte[]> createRecord(byte[] value, long timestamp, TimestampType timestampType) {
         return new ConsumerRecord<>(
                 PARTITION.topic(),
                 0,
                 nextOffset++,
-                ConsumerRecord.NO_TIMESTAMP,
-                TimestampType.NO_TIMESTAMP_TYPE,
+                timestamp,
+                timestampType,
                 0,
                 value.length,
                 null,

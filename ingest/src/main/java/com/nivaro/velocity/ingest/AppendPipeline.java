@@ -12,6 +12,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,8 @@ public final class AppendPipeline<T> {
     private long rejectedCount;
     private long retryCount;
     private @Nullable String missingTimeRemedy;
-    private @Nullable Function<T, String> lateSourceFormatter;
+    private Predicate<T> stopsIfLate = _ -> false;
+    private Function<T, String> lateSourceFormatter = String::valueOf;
     private BiPredicate<T, VelocityException> conflictDeferrer = (_, _) -> false;
 
     private enum Outcome {
@@ -90,8 +92,9 @@ public final class AppendPipeline<T> {
         conflictDeferrer = deferrer;
     }
 
-    /** Makes an event that is too late for its decision a failure and not a rejection, since an outage can cause that. */
-    public void stopAtLateEvents(Function<T, String> sourceFormatter) {
+    /** Makes a delayed input that is too late for its decision a failure and not a rejection, since an outage can cause that. */
+    public void stopAtLateEvents(Predicate<T> isDelayed, Function<T, String> sourceFormatter) {
+        stopsIfLate = isDelayed;
         lateSourceFormatter = sourceFormatter;
     }
 
@@ -178,7 +181,8 @@ public final class AppendPipeline<T> {
         if (code != ErrorCode.INVALID_INPUT && code != ErrorCode.TOO_LARGE && code != ErrorCode.IDENTITY_CONFLICT) {
             throw failure;
         }
-        if (lateSourceFormatter != null && String.valueOf(failure.getMessage()).startsWith(LATE_EVENT_PREFIX)) {
+        if (stopsIfLate.test(append.source)
+                && String.valueOf(failure.getMessage()).startsWith(LATE_EVENT_PREFIX)) {
             throw new VelocityException(
                     code,
                     ("%s: %s. To store late events unchecked, run the command without --decision until it has passed them,"

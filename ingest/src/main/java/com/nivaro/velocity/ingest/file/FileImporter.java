@@ -61,7 +61,7 @@ public final class FileImporter {
         this.listener = listener;
         pipeline = new AppendPipeline<>(appender, this::rejectRow, listener::reportMessage);
         if (!format.rejectsLateEvents()) {
-            pipeline.stopAtLateEvents(row -> "line " + row.lineNumber);
+            pipeline.stopAtLateEvents(_ -> true, row -> "line " + row.lineNumber);
         }
         options.sourceNames().keySet().forEach(name -> format.getColumn("--column", name));
         timeSource = options.getSource("time");
