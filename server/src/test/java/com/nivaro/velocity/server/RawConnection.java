@@ -1,5 +1,7 @@
 package com.nivaro.velocity.server;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
@@ -36,7 +38,8 @@ public final class RawConnection {
     /** Returns the next response, positioned at its status. */
     public static ByteReader readResponse(Socket socket) throws IOException {
         ByteReader frame = readFrame(socket);
-        while (FrameType.read(frame) != FrameType.RESPONSE) {
+        for (FrameType type = FrameType.read(frame); type != FrameType.RESPONSE; type = FrameType.read(frame)) {
+            assertThat(type).isIn(FrameType.OWNER_CHANGED, FrameType.LAYOUT_CHANGED, FrameType.SCHEMA_CHANGED);
             frame = readFrame(socket);
         }
         frame.readVarLong();
