@@ -180,6 +180,8 @@ class WriteTest extends FakeClusterFixture {
 
     @Test
     void limitsTheWritesInTransitWhileAnswersAreLarge() throws Exception {
+        // From another zone, an append can be redirected by its local replica, and so arrive behind the read.
+        replaceClient(cluster.createBuilder().zone("a"));
         CompletableFuture<AppendResult> first = startAppend();
         cluster.takeRequest(FrameType.APPEND, 1).answerAppend(1, 800_000);
         first.get();
