@@ -48,3 +48,30 @@ A model that wrote none of the changes read, at commit `018ceca4` and without ru
 
 The copy now replaces a store with a missing or truncated segment or window file, `ClusterCreationTest` starts with all three markers again, and the expected failure of the wrong-time test asserts its first append.
 The other rows that are marked as weaker have had the suggested repairs too, and `.ci/run` excludes no test. [Loosened tests](loosened-tests.md) has the present state.
+
+## Second review
+
+Another model that wrote none of the changes read every hunk of the tests, `simulator`, `testkit` and `.ci` from `1ac3bf75` to `2db630fc`.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `BackfillOrderTest` | A new class of that name overwrote the file | **Weaker, restored** as `BackfillScanTest`: a backfill that began in key order, and the reused id of an expired event. Both pass unchanged |
+| `RawConnection.readResponse` | Skipped every frame but a response, instead of only `OWNER_CHANGED` | **Weaker, repaired**: a `WELCOME`, with the schema, to a caller without a credential or of another version would have passed `AuthorizationTest` and `VersionCheckTest`. It now skips only the three announcements |
+| `StoredStateTest` | Follows two empty feed pages to the next outcome instead of comparing their bytes; 1,200 steps again | The old check was wrong, because the number of skipped outcomes depends on a replica's cache. A skipped or extra outcome still fails. Seeds 0 to 7 pass |
+| `KeySpellingTest` | The expected failure is removed; `ReleasedDataTest` asserts the conflict | The old check was wrong: it expected one partition to know both spellings. The new one is stricter, and uses the data of both releases |
+| `CursorSizeTest` | Sends the cursor to a node instead of comparing its length with 32 KiB | Stricter: the same 4,096 partitions with 2 timelines, and with 100 |
+| `BackfillPacerTest` | No pause after a batch of 20 ms; two more rows | Intended, as strict: every value is exact |
+| `PauseDetectorTest` | Expects the sum of consecutive pauses | Intended, as strict: exact values, and the long pause is still forgotten after 2 s |
+| `SchemaHistoryTest`, decision ids | An upgraded cluster keeps numbered ids through every backup and restore | Intended, as strict: the old tests required the change of rule that gave a repeated decision a new id |
+| `IncarnationTest`, second restore | Deletes the markers with the data | Intended, same assertions. With the markers, `foundsNoSecondIncarnationWithANodeThatHasNeverStarted` requires a wait with two zones, and a proposal with three |
+| `AcceptedDataLossTest`, `ClockScenariosTest`, `DivergenceTest` | Run at both feature levels | Stricter; the second level keeps every assertion |
+| Simulator `ClockFaults`, `SimulatedClock` | Fewer faults count as lost time | Stricter |
+| `DiskFaults`, `ServiceLimits`, `CutAudit` | Service without a scrub, a limit on late requests, and lookups and aggregates after a loss | Stricter. The repair timeout is unchanged, and starts with the scrub |
+| `GapTracker`, `LoadRun` | The measurement ends with the traffic | As strict; it omits only time without traffic |
+| `.ci/run`, `FaultSuiteTest` | No exclusion below 12 CPUs | Stricter |
+| `TlsTest`, `CheckpointKillTest`, `StoreFailureTest`, `CheckpointTransferTest`, `UndetectableClockFaultsTest` | Former values, more cases or more assertions | Stricter |
+| `HorizonLagTest`, `BackfillExpiryTest`, `SegmentExpiryTest` | No longer expected to fail | Stricter; no assertion is removed |
+| `LargeAnswersTest`, `ConsumerLoopTest`, `FileImporterTest`, `BatchTest`, `ServiceLimitsTest`, `AppendDecisionIdTest`, `AggregateTablePropertyTest`, `ResponseTarget` and the fixtures | Moved code, new signatures or cases | As strict |
+
+Every new test asserts a result. One had a race: in `WriteTest.limitsTheWritesInTransitWhileAnswersAreLarge`, the local replica could redirect an append, which then arrived behind the read.
+With an added delay of 250 ms it failed 1 of 20 runs. Its client is now in the owner's zone, where nothing redirects.
