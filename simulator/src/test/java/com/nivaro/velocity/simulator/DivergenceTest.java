@@ -145,6 +145,48 @@ class DivergenceTest {
         }
     }
 
+    /** Node 3 agrees on a sample from before its copy, and has the wrong windows of its source. */
+    @Test
+    void letsNoCopyOutvoteAReplicaBeforeItsWindowsHaveBeenCompared() {
+        Scenario scenario = Scenario.startAtFeatureLevel(featureLevel);
+        try (var _ = scenario.simulation) {
+            scenario.cluster.getFeatureActivation().activateSecondLevel();
+            appendAcrossTwoDigestCommands(scenario);
+            scenario.cluster.getNodes().forEach(SimulatedNode::requestCheckpoints);
+            scenario.runForMillis(500);
+            scenario.cluster.getNodes().forEach(SimulatedNode::kill);
+            scenario.cluster.getNode(3).getDisk().wipe();
+            scenario.cluster.getNodes().forEach(SimulatedNode::start);
+            // This is less than the time until the next digest command.
+            scenario.runForMillis(3_000);
+            assertServing(scenario, 1);
+
+            List.of(1, 3)
+                    .forEach(nodeId ->
+                            scenario.cluster.getDivergences().repeatWindowInputs(scenario.cluster.getNode(nodeId), 0));
+            scenario.sendOnce(scenario.createCharge(5), 1);
+            scenario.runForMillis(DETECTION_MILLIS);
+
+            assertDisputed(scenario, 1, 2, 3);
+        }
+    }
+
+    @Test
+    void countsACopyAsIndependentOnceItsWindowsHaveBeenCompared() {
+        try (Scenario scenario = Scenario.startAtFeatureLevel(featureLevel)) {
+            for (int nodeId : List.of(3, 2)) {
+                scenario.cluster.getDivergences().injectDivergence(nodeId, 0);
+                for (int count = 0; count < 3; count++) {
+                    scenario.append(scenario.createCharge(5));
+                    scenario.runForMillis(DETECTION_MILLIS);
+                }
+            }
+
+            assertThat(scenario.cluster.getEventCounts()).containsEntry("checkpoint_transfers", 2L);
+            assertServing(scenario, 6);
+        }
+    }
+
     /** Leaves node 3 down, and nodes 1 and 2 quarantined, each with a checkpoint from after the divergence. */
     private static void storeDisputeInCheckpoints(Scenario scenario) {
         scenario.cluster.getDivergences().injectDivergence(1, 0);

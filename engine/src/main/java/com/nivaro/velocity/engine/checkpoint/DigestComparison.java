@@ -67,6 +67,9 @@ public final class DigestComparison {
     /** See {@link ReplicaFlag#COPIED}. */
     private boolean isCopy;
 
+    /** Whether agreement on {@link #ownSample} confirms a copy. The first feature level compares no window values. */
+    private boolean isSampleComplete;
+
     private long sampleCount;
     private long nextVerificationNanos;
 
@@ -164,6 +167,7 @@ public final class DigestComparison {
         hasServed |= findQuarantineReason(nowNanos) == null;
         if (digest.getSampleOffset() != ownSample.offset()) {
             ownSample = new Sample(digest.getSampleOffset(), digest.getSampleValue());
+            isSampleComplete = digest.hasSampledAllWindows() || !(isSecondLevelActive() || state.hasActiveRules());
             nextSendNanos = nowNanos;
             hasUnconfirmedInterval |= !isIntervalConfirmed || (hasServed && digest.getSampleCount() > sampleCount + 1);
             // The sample of a restored checkpoint is from before this process sent any delta.
@@ -242,7 +246,7 @@ public final class DigestComparison {
         isIntervalConfirmed |= votes.stream()
                 .anyMatch(vote -> !vote.isCopy() && Objects.equals(vote.recordHash(), digest.getSampleRecordHash()));
         if ((!isContradicted && votes.size() >= 2) || (!isCopy && independentSamples.contains(ownSample))) {
-            isCopy = false;
+            isCopy &= !isSampleComplete;
             isIntervalConfirmed = true;
             hasUnconfirmedInterval = false;
             // No sample need cover the damaged total.

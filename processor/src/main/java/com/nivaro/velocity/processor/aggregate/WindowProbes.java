@@ -15,7 +15,7 @@ import java.util.function.LongSupplier;
 /**
  * Brings the window tables into the {@link StateDigest}. The layout of a table differs between replicas, so the owner
  * lists keys, the next ones of a pass over its tables, and every replica hashes its values for them. A probe is a {@code
- * var} stream, a {@code var} key index and the sized key.
+ * var} stream, a {@code var} key index and the sized key. An empty key marks the end of a pass.
  */
 public final class WindowProbes implements StateDigest.WindowAccess {
     // These bound the size of one digest command, and the time that applying it takes.
@@ -28,12 +28,19 @@ public final class WindowProbes implements StateDigest.WindowAccess {
 
     private final PartitionWindows windows;
     private final LongSupplier logTime;
+    private final LongSupplier epoch;
     private final KeyCursor cursor = new KeyCursor();
     private int probedIndex;
     private int verifiedIndex;
     private int remainingValueCount;
 
-    public WindowProbes(PartitionWindows windows, LongSupplier logTime) {
+    /** The epoch of the last applied end of a pass, or -1. Each owner has a cursor of its own. */
+    private long passEndEpoch = -1;
+
+    private boolean hasHashedAllKeys;
+
+    public WindowProbes(PartitionWindows windows, LongSupplier logTime, LongSupplier epoch) {
+        this.epoch = epoch;
         this.windows = windows;
         this.logTime = logTime;
     }
@@ -58,6 +65,9 @@ public final class WindowProbes implements StateDigest.WindowAccess {
                 return;
             }
             probedIndex = (probedIndex + 1) % allWindows.size();
+            if (probedIndex == 0) {
+                command.writeVarLong(0).writeVarLong(0).writeVarLong(0);
+            }
         }
     }
 
@@ -68,6 +78,11 @@ public final class WindowProbes implements StateDigest.WindowAccess {
             ColumnStore columns =
                     windows.getWindows(probes.readVarInt(), probes.readVarInt()).getColumns();
             int keyLength = probes.readVarInt();
+            if (keyLength == 0) {
+                hasHashedAllKeys |= passEndEpoch == epoch.getAsLong();
+                passEndEpoch = epoch.getAsLong();
+                continue;
+            }
             columns.loadResults(probes.getArray(), probes.skipBytes(keyLength), keyLength, logTime.getAsLong());
             for (int column = 0; column < columns.getColumns().size(); column++) {
                 if (hasTextResult(columns, column)) {
@@ -79,6 +94,11 @@ public final class WindowProbes implements StateDigest.WindowAccess {
             }
         }
         return hash.getAsLong();
+    }
+
+    @Override
+    public boolean hasHashedAllKeys() {
+        return hasHashedAllKeys;
     }
 
     @Override

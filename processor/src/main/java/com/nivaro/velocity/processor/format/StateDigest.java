@@ -41,6 +41,9 @@ public final class StateDigest {
         /** Consumes the result of {@link #writeProbes}, and returns a hash of the keys' values at log time. */
         long hashProbes(ByteReader probes);
 
+        /** Returns whether {@link #hashProbes} has covered a whole pass over the keys. */
+        boolean hasHashedAllKeys();
+
         /** Checks a small part of the tables without a peer, and returns false if it is damaged. */
         boolean verifyNextPages();
     }
@@ -57,6 +60,11 @@ public final class StateDigest {
     /** See {@link WindowAccess#verifyNextPages}. */
     public boolean verifyNextWindowPages() {
         return windows == null || windows.verifyNextPages();
+    }
+
+    /** Returns whether the samples since this instance was created cover the window values of all keys. */
+    public boolean hasSampledAllWindows() {
+        return windows == null || windows.hasHashedAllKeys();
     }
 
     public long getSampleCount() {

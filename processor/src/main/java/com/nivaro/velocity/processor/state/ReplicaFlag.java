@@ -2,7 +2,7 @@ package com.nivaro.velocity.processor.state;
 
 /** What the comparison of digests knows about one replica's state. It is stored beside the checkpoint, and not copied with it. */
 public enum ReplicaFlag {
-    /** The state was fetched, and both peers have yet to agree with it. A copy cannot confirm its source. */
+    /** The state was fetched, and both peers have yet to agree with all of it. A copy cannot confirm its source. */
     COPIED,
 
     /** The state differs from another replica's, and no third one has confirmed it. */
