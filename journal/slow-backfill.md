@@ -6,3 +6,4 @@
 - **Test.** `BackfillPacerTest`; three cases fail with the fix reverted. One of them replaces an expectation of the old rule.
 - **Cost.** A backfill takes up to three times as much of a moderately loaded shard.
 - **Not shown.** The original run was not repeated, so this explains a slow backfill, but does not prove that that one was only slow.
+  A run of 100 s at 20,000/s passed, with one backfill beside a backup and a pause, but not beside a move.

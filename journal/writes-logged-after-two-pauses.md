@@ -5,7 +5,7 @@
 - **Cause.** `PauseDetector` forgot a pause 500 ms after its end, whether or not its input had been read, and even if the process was paused again meanwhile.
 - **Fix.** A pause that begins in that time is added to the first. An HTTP write is also charged the time since the kernel last received data on its socket (`TCP_INFO`), which needs no estimate of the backlog.
 - **Tests.** `PauseDetectorTest.addsThePausesThatBeginBeforeTheInputHasBeenRead` and `HttpProtocolTest.refusesAWriteWhoseTimeoutHasPassedSinceItReachedTheSocket` failed before the fix.
-  `forgetsALongPauseAlthoughShortOnesKeepFollowing` now expects the exact sums of its pauses.
+  `forgetsALongPauseAlthoughShortOnesKeepFollowing` now expects the exact sums of its pauses. On real processes, at a lower load than the finder's, 0 of 1,800 charges were stored with the backlog, and 0 of 20 with two pauses.
 - **Elsewhere.** Shards and routed requests use the same detector.
 - **Cost.** One system call per HTTP write. A node that is short of CPU refuses somewhat more writes, and a pipelined write's timeout counts from its arrival.
 - **What remains.** Later data on a connection hides the age of earlier requests. The binary protocol, whose connections are shared, therefore has only the detector's estimate, as has HTTP without epoll.
