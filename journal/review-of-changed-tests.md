@@ -51,7 +51,7 @@ The other rows that are marked as weaker have had the suggested repairs too, and
 
 ## Second review
 
-Another model that wrote none of the changes read every hunk of the tests, `simulator`, `testkit` and `.ci` from `1ac3bf75` to `2db630fc`.
+Another model that wrote none of the changes read every hunk of the tests, `simulator`, `testkit` and `.ci` from `1ac3bf75` to `6659ebd4`.
 
 | Test | Change | Verdict |
 |---|---|---|
