@@ -13,4 +13,13 @@ Each run started empty, so the 5-minute window was not full.
 No run had a wrong answer. CPU time is equal within the spread, and 2 to 6% more bytes are written. The first pair had 0.5 to 0.9% of steal, and in the last run of 0.2.0 the fsync probe took up to 52 ms,
 so the tails show no gain.
 
-The measured commit precedes the budgets of stored records and answers, and the labels after data loss. Guarded appends, which now keep entries for late events, were not measured.
+The same command was repeated with `2db630fc`, which also has the budgets of records and answers, the checksums of deltas and the disk probe:
+
+| Commit | p50 ms | p99.9 ms | Maximum ms | Late | CPU µs | Written B | Verdict |
+|---|---|---|---|---|---|---|---|
+| `ef833f45` | 5.5, 5.3, 5.3 | 15.1, 10.6, 45.6 | 60, 17, 80 | 5,558, 0, 34,724 | 30.3, 29.6, 28.4 | 200, 201, 204 | held, held, missed |
+| `2db630fc` | 5.3, 5.4, 5.3 | 11.0, 10.1, 11.6 | 19, 16, 40 | 0, 0, 1,346 | 30.6, 30.2, 29.1 | 211, 210, 199 | held, held, held |
+
+Again no answer was wrong. Each pair shows 1 to 2% more CPU time. In the missed run the fsync probe took up to 47 ms.
+
+Not measured: guarded appends, which now keep entries for late events, and the further read of each decision in a cluster that an earlier release created.
