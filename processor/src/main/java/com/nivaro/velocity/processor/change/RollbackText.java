@@ -4,6 +4,7 @@ import com.nivaro.velocity.processor.compiler.SchemaException;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.SchemaSource;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -25,12 +26,13 @@ public final class RollbackText {
 
     /**
      * Returns {@code earlierText} if it can follow {@code latest}. Otherwise it adds what no version can take back:
-     * newer streams, fields and parameters, and wider ranges.
+     * newer streams, fields and parameters, wider ranges, and the stream order that numbered decision ids require.
      *
      * @throws SchemaException if {@code earlierText} has a mistake that release 0.1.0 accepted
      */
     public static String createText(String earlierText, String latestText, Schema latest) {
-        if (canFollow(earlierText, latest)) {
+        boolean needsStreamOrder = needsStreamOrder(latestText, latest);
+        if (canFollow(earlierText, latest) && !(needsStreamOrder && StreamOrder.isOutOfOrder(latest, earlierText))) {
             return earlierText;
         }
         // Rewriting the text could hide such a mistake.
@@ -43,7 +45,7 @@ public final class RollbackText {
             streams =
                     withMember(streams, latestStream, stream == null ? latestValue : mergeStream(stream, latestValue));
         }
-        root = withValue(root, "streams", streams);
+        root = withValue(root, "streams", needsStreamOrder ? sortStreams((MappingNode) streams, latest) : streams);
         // The two texts can use one anchor name for different nodes.
         AtomicInteger anchorCount = new AtomicInteger();
         DumpSettings settings = DumpSettings.builder()
@@ -52,6 +54,19 @@ public final class RollbackText {
                 .build();
         return new Present(settings)
                 .emitToString(new Serialize(settings).serializeOne(root).iterator());
+    }
+
+    /** A cluster with numbered decision ids accepts no other stream order once {@code latestText} has that of the ids. */
+    private static boolean needsStreamOrder(String latestText, Schema latest) {
+        return !latest.hasNamedDecisionIds(latest.getStreams().size() - 1)
+                && !StreamOrder.isOutOfOrder(latest, latestText);
+    }
+
+    private static Node sortStreams(MappingNode streams, Schema latest) {
+        List<String> addedNames = StreamOrder.listAddedStreamNames(latest);
+        List<NodeTuple> members = new ArrayList<>(streams.getValue());
+        members.sort(Comparator.comparingInt(member -> addedNames.indexOf(getName(member))));
+        return new MappingNode(streams.getTag(), members, streams.getFlowStyle());
     }
 
     private static boolean canFollow(String text, Schema latest) {

@@ -1,16 +1,13 @@
 package com.nivaro.velocity.server.metadata;
 
-import com.nivaro.velocity.processor.compiler.SchemaCompiler;
-import com.nivaro.velocity.processor.compiler.SchemaException;
+import com.nivaro.velocity.processor.change.StreamOrder;
 import com.nivaro.velocity.processor.definition.FieldDefinition;
-import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.schema.SuccessorRules;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.RestoreOrigin;
 import com.nivaro.velocity.protocol.ServiceHistory;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +44,7 @@ final class DecisionIdRules {
         if (getOrigin(state).hasNumberedDecisionIds() && changesStreamNumbers(state, latest, next)) {
             return ("list the streams %s in this order, and new ones below them. This cluster derives decision ids from the"
                             + " order in which streams were added, which a restore takes from the file")
-                    .formatted(listAddedStreamNames(latest));
+                    .formatted(StreamOrder.listAddedStreamNames(latest));
         }
         if (!getOrigin(state).hasOtherSecret() || state.lastBackup() != null) {
             return null;
@@ -66,30 +63,10 @@ final class DecisionIdRules {
 
     /** A file that the first feature level accepted in another order stays valid until it gets a new stream. */
     private static boolean changesStreamNumbers(MetadataState state, Schema latest, Schema next) {
-        return isOutOfOrder(next, next.getSource().text())
+        return StreamOrder.isOutOfOrder(next, next.getSource().text())
                 && (next.getStreams().size() > latest.getStreams().size()
-                        || !isOutOfOrder(latest, state.schemas().getLast().text()));
-    }
-
-    private static boolean isOutOfOrder(Schema schema, String text) {
-        List<String> addedNames = listAddedStreamNames(schema);
-        try {
-            return !SchemaCompiler.listStreamNames(text).stream()
-                    .filter(addedNames::contains)
-                    .toList()
-                    .equals(addedNames);
-        } catch (SchemaException _) {
-            // Accepted data loss can have taken the text of the latest version.
-            return false;
-        }
-    }
-
-    /** Omits the streams of the first version, which every backup has. */
-    private static List<String> listAddedStreamNames(Schema schema) {
-        return schema.getDeclaredStreams().stream()
-                .skip(schema.getFirstVersion().getStreams().size())
-                .map(StreamDefinition::name)
-                .toList();
+                        || !StreamOrder.isOutOfOrder(
+                                latest, state.schemas().getLast().text()));
     }
 
     private static RestoreOrigin getOrigin(MetadataState state) {

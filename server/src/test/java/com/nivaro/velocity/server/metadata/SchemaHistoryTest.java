@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.change.RollbackText;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
@@ -105,6 +106,24 @@ class SchemaHistoryTest {
         assertThat(addVersion(text).getVersion()).isEqualTo(4);
         assertThatThrownBy(() -> addVersion(text + LOGINS.replace("logins", "deposits")))
                 .hasMessageContaining("[logins, payouts]");
+    }
+
+    @Test
+    void rollsBackToAVersionWithAnOrderFromTheFirstLevel() {
+        state = state.withFeatureLevels(FeatureLevels.FIRST);
+        String earlierText = TEXT + PAYOUTS + LOGINS;
+        addVersion(TEXT + LOGINS);
+        assertThat(RollbackText.createText(earlierText, earlierText, addVersion(earlierText)))
+                .isEqualTo(earlierText);
+        finalizeUpgrade();
+
+        for (String newStream : List.of("", LOGINS.replace("logins", "deposits"))) {
+            String latestText = TEXT.replace("recent:", "renamed:") + LOGINS + PAYOUTS + newStream;
+            String text = RollbackText.createText(earlierText, latestText, addVersion(latestText));
+
+            assertThat(addVersion(text).getSource().text())
+                    .containsSubsequence("charges:", "recent:", "logins:", "payouts:");
+        }
     }
 
     @Test
