@@ -477,71 +477,76 @@ components:
       allOf:
         - $ref: "#/components/schemas/AggregateMembers"
         - $ref: "#/components/schemas/OutcomeMembers"
-      required: [status, as_of, position, token]
-      properties:
-        status: {enum: [applied, duplicate]}
-        as_of: {$ref: "#/components/schemas/Time"}
-        position: {$ref: "#/components/schemas/Position"}
-        token: {$ref: "#/components/schemas/Token"}
-        original_position: {$ref: "#/components/schemas/Position", description: Of a duplicate.}
-        included: {type: object, additionalProperties: {$ref: "#/components/schemas/AggregatesAnswer"}}
-        missing:
-          $ref: "#/components/schemas/Names"
-          description: Included keys that were not ready by the deadline, or that the event has no value for.
+        - type: object
+          required: [status, as_of, position, token]
+          properties:
+            status: {enum: [applied, duplicate]}
+            as_of: {$ref: "#/components/schemas/Time"}
+            position: {$ref: "#/components/schemas/Position"}
+            token: {$ref: "#/components/schemas/Token"}
+            original_position: {$ref: "#/components/schemas/Position", description: Of a duplicate.}
+            included: {type: object, additionalProperties: {$ref: "#/components/schemas/AggregatesAnswer"}}
+            missing:
+              $ref: "#/components/schemas/Names"
+              description: Included keys that were not ready by the deadline, or that the event has no value for.
       unevaluatedProperties: false
     AggregatesAnswer:
       type: object
       allOf:
         - $ref: "#/components/schemas/AggregateMembers"
         - $ref: "#/components/schemas/ReadMembers"
-      properties:
-        missing_sources:
-          type: array
-          description: The partitions whose recent events may not be counted. The answer is then `stale`, and `staleness_ms` can exceed `max_staleness_ms`.
-          minItems: 1
-          items: {type: integer, minimum: 0}
-        sources:
-          type: array
-          items:
-            type: object
-            required: [partition, offset]
-            properties:
-              partition: {type: integer, minimum: 0}
-              offset: {$ref: "#/components/schemas/Count"}
-            additionalProperties: false
+        - type: object
+          properties:
+            missing_sources:
+              type: array
+              description: The partitions whose recent events may not be counted. The answer is then `stale`, and `staleness_ms` can exceed `max_staleness_ms`.
+              minItems: 1
+              items: {type: integer, minimum: 0}
+            sources:
+              type: array
+              items:
+                type: object
+                required: [partition, offset]
+                properties:
+                  partition: {type: integer, minimum: 0}
+                  offset: {$ref: "#/components/schemas/Count"}
+                additionalProperties: false
       unevaluatedProperties: false
     EventAnswer:
       type: object
       allOf:
         - $ref: "#/components/schemas/ReadMembers"
-      required: [time, fields, original_position]
-      properties:
-        time: {$ref: "#/components/schemas/Time"}
-        fields: {$ref: "#/components/schemas/Values"}
-        original_position: {$ref: "#/components/schemas/Position"}
+        - type: object
+          required: [time, fields, original_position]
+          properties:
+            time: {$ref: "#/components/schemas/Time"}
+            fields: {$ref: "#/components/schemas/Values"}
+            original_position: {$ref: "#/components/schemas/Position"}
       unevaluatedProperties: false
     StateAnswer:
       type: object
       allOf:
         - $ref: "#/components/schemas/ReadMembers"
-      required: [state]
-      properties:
-        state: {$ref: "#/components/schemas/Values"}
+        - type: object
+          required: [state]
+          properties:
+            state: {$ref: "#/components/schemas/Values"}
       unevaluatedProperties: false
     Outcome:
       type: object
       allOf:
         - $ref: "#/components/schemas/OutcomeMembers"
-      required: [outcome, position, token, time, decision, key, parameters]
-      properties:
-        position: {$ref: "#/components/schemas/Position"}
-        token: {$ref: "#/components/schemas/Token"}
-        time: {$ref: "#/components/schemas/Time"}
-        decision: {type: string}
-        idempotency_key: {type: string, description: Absent for a decision that guarded an append.}
-        key: {type: string}
-        event_id: {type: string}
-        parameters: {$ref: "#/components/schemas/Values"}
+        - type: object
+          required: [outcome, position, token, time, decision, key, parameters]
+          properties:
+            position: {$ref: "#/components/schemas/Position"}
+            token: {$ref: "#/components/schemas/Token"}
+            time: {$ref: "#/components/schemas/Time"}
+            decision: {type: string}
+            idempotency_key: {type: string, description: Absent for a decision that guarded an append.}
+            key: {type: string}
+            event_id: {type: string}
+            parameters: {$ref: "#/components/schemas/Values"}
       unevaluatedProperties: false
     OutcomePage:
       type: object
@@ -579,19 +584,20 @@ components:
       description: An RFC 9457 problem document.
       allOf:
         - $ref: "#/components/schemas/FreshnessMembers"
-      required: [type, title, status, detail, code, retryable, outcome_unknown]
-      properties:
-        type: {type: string, format: uri}
-        title: {type: string}
-        status: {type: integer, minimum: 400, maximum: 599}
-        detail: {type: string}
-        code:
-          enum: [invalid_input, invalid_token, incompatible, unauthenticated, forbidden, unknown_stream, unknown_key_name,
-            unknown_decision, not_found, method_not_allowed, restore_not_accepted, aggregate_incomplete, too_large,
-            identity_conflict, overloaded, internal_error, not_owner, wrong_shard, no_quorum, position_not_reached,
-            outcome_unknown]
-        retryable: {type: boolean, description: Whether the same request can succeed later.}
-        outcome_unknown: {type: boolean, description: Whether a write may have taken effect.}
+        - type: object
+          required: [type, title, status, detail, code, retryable, outcome_unknown]
+          properties:
+            type: {type: string, format: uri}
+            title: {type: string}
+            status: {type: integer, minimum: 400, maximum: 599}
+            detail: {type: string}
+            code:
+              enum: [invalid_input, invalid_token, incompatible, unauthenticated, forbidden, unknown_stream, unknown_key_name,
+                unknown_decision, not_found, method_not_allowed, restore_not_accepted, aggregate_incomplete, too_large,
+                identity_conflict, overloaded, internal_error, not_owner, wrong_shard, no_quorum, position_not_reached,
+                outcome_unknown]
+            retryable: {type: boolean, description: Whether the same request can succeed later.}
+            outcome_unknown: {type: boolean, description: Whether a write may have taken effect.}
       unevaluatedProperties: false
 
     Probe:

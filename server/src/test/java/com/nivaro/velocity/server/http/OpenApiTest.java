@@ -71,10 +71,17 @@ class OpenApiTest {
     }
 
     @Test
+    void hasNoPropertiesBesideAllOfWhichSomeGeneratorsDrop() {
+        assertThat(contract.getDocument().findParents("allOf"))
+                .isNotEmpty()
+                .noneMatch(schema -> schema.has("properties"));
+    }
+
+    @Test
     void describesEveryErrorCodeAndNoOtherRoute() {
         JsonNode document = contract.getDocument();
         assertThat(document.get("paths")).hasSize(Route.values().length);
-        assertThat(document.at("/components/schemas/Problem/properties/code/enum")
+        assertThat(document.at("/components/schemas/Problem/allOf/1/properties/code/enum")
                         .valueStream()
                         .map(JsonNode::asString))
                 .containsAll(Problem.CODES);
