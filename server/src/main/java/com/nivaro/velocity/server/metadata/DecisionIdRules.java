@@ -23,7 +23,7 @@ final class DecisionIdRules {
                 : new SuccessorRules(
                         true,
                         !getOrigin(state).hasNumberedDecisionIds(),
-                        getOrigin(state).lostSinceMillis() == 0);
+                        getOrigin(state).lostSinceMillis() == 0 && state.getLossCount() == 0);
     }
 
     /** Must be part of the commit that activates the second feature level. */

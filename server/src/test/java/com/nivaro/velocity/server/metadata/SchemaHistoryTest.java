@@ -10,6 +10,7 @@ import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.LastBackup;
+import com.nivaro.velocity.protocol.LossCounts;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
@@ -128,9 +129,21 @@ class SchemaHistoryTest {
 
     @Test
     void limitsNoValuesForASecondaryKeyThatIsAddedAfterARestore() {
+        restoreState(createBackupSettings(), 0);
+
+        assertNewSecondaryKeysLimitNoValues();
+    }
+
+    @Test
+    void limitsNoValuesForASecondaryKeyThatIsAddedAfterALossOfMetadata() {
+        state = state.withVersion(LossCounts.getFirstNumber(1));
+
+        assertNewSecondaryKeysLimitNoValues();
+    }
+
+    private void assertNewSecondaryKeysLimitNoValues() {
         String key = "{visits: {function: count, window: 1h}}";
         String device = "device: {type: string, optional: true}";
-        restoreState(createBackupSettings(), 0);
 
         Schema latest = addVersion(TEXT.replace("amount: int", "amount: int, " + device) + "      device: " + key
                 + "\n  logins: {fields: {user: string, %s}, primary_key: user, aggregates: {device: %s}}\n"
