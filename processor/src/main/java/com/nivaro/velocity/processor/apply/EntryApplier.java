@@ -255,7 +255,10 @@ public final class EntryApplier {
                 if (windows.getRules().isActive()) {
                     components.digest().mixValue(components.outbox().hashChecksums());
                 }
-                components.digest().applyCommand(command, components.progress().getOffset());
+                long ownerOffset = components
+                        .digest()
+                        .applyCommand(command, components.progress().getOffset());
+                components.stateUpdates().evictUpdates(ownerOffset);
             }
             case SCHEMA -> {
                 schemas.applySchema(command);

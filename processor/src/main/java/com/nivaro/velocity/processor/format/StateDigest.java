@@ -129,7 +129,8 @@ public final class StateDigest {
         SizePrefix.endContent(entry, prefixOffset);
     }
 
-    public void applyCommand(ByteReader command, long offset) {
+    /** Returns the offset of the sample in {@code command}, which the owner had applied when it proposed the command. */
+    public long applyCommand(ByteReader command, long offset) {
         startHashing();
         mixChecksums();
         long ownerOffset = command.readVarLong();
@@ -146,6 +147,7 @@ public final class StateDigest {
         intervalRecordHash = 0;
         sampleOffset = offset;
         sampleValue = value;
+        return ownerOffset;
     }
 
     public void writeCheckpoint(ByteWriter metadata) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Commands that were in flight then may update them before the decision is applied. This table holds those updates,
  * and takes precedence. Snapshot offsets never decrease along the log, so each snapshot evicts the updates that it
  * covers. The table is thus a function of the log alone, whenever a replica takes its checkpoints, and no larger than
- * the number of commands in flight.
+ * the number of commands in flight. Digest commands evict too, so the last updated event does not outlive its retention.
  */
 public final class KeyStateUpdates {
     private static final int NO_SNAPSHOT = 0;
@@ -64,11 +64,19 @@ public final class KeyStateUpdates {
         if (updatesByKey.isEmpty()) {
             return state;
         }
+        evictUpdates(snapshotOffset);
+        return kind == OFFSET_ONLY ? state : resolveValue(body.createStateKey(), state);
+    }
+
+    /**
+     * Evicts the updates up to {@code ownerOffset}, which the owner had applied when it proposed the current command.
+     * Every later snapshot covers them, so this changes no result.
+     */
+    public void evictUpdates(long ownerOffset) {
         Iterator<Update> oldestFirst = updatesByKey.values().iterator();
-        while (oldestFirst.hasNext() && oldestFirst.next().offset() <= snapshotOffset) {
+        while (oldestFirst.hasNext() && oldestFirst.next().offset() <= ownerOffset) {
             oldestFirst.remove();
         }
-        return kind == OFFSET_ONLY ? state : resolveValue(body.createStateKey(), state);
     }
 
     /** Returns the current value of a record that had {@code snapshotValue} in the snapshot that was resolved last. */
