@@ -22,4 +22,4 @@ Three real nodes with six partitions, at a load average of about 50 on 32 CPUs, 
 `safe-to-stop` refused at the one check that met an election, and the kill after each of its approvals left a cluster that served.
 
 A second run, after [the backoff was limited](inflated-election-timeout.md), acknowledged every batch too. In both, a kill over links of 150 ms also changed the owners of partitions that the killed node did not own,
-which took about 3 s. The likely cause, from reading, is that an owner waits only 100 ms for its follower to report the same unreachable peer before it hands over. That is not fixed.
+which took about 3 s. That was [fixed later](handovers-over-slow-links.md).

@@ -38,6 +38,41 @@ class SlowGroupTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"75, 50", "150, 0", "150, 50", "300, 50"})
+    void keepsTheOwnerWhenAFollowerFails(int messageDelayMillis, int detectionSkewMillis) {
+        TestGroup group = TestGroup.startGroup();
+        for (int delayMillis = 0; delayMillis <= messageDelayMillis; delayMillis++) {
+            setDelays(group, 0, delayMillis);
+            group.runForMillis(10);
+        }
+        long epoch = group.highestOwnedEpoch;
+
+        group.getNode(3).isRunning = false;
+        group.runForMillis(messageDelayMillis + 250);
+        group.getNode(1).isPeerReachable = nodeId -> nodeId != 3;
+        group.runForMillis(detectionSkewMillis);
+        group.getNode(2).isPeerReachable = nodeId -> nodeId != 3;
+        group.runForMillis(5_000);
+
+        group.commitValue(2);
+        assertThat(group.highestOwnedEpoch).isEqualTo(epoch);
+    }
+
+    @Test
+    void handsOverIfOnlyTheOwnerCannotReachAFollower() {
+        TestGroup group = TestGroup.startGroup();
+        setDelays(group, 0, 150);
+        group.runForMillis(1_000);
+        assertThat(group.waitForOwner().id).isEqualTo(1);
+
+        group.getNode(1).isPeerReachable = nodeId -> nodeId != 3;
+
+        assertThat(group.waitUntil(() -> !group.getReplica(1).canPropose())).isLessThan(500);
+        group.runForMillis(10_000);
+        assertThat(group.waitForOwner().id).isNotEqualTo(1);
+    }
+
+    @ParameterizedTest
     @CsvSource({"150, 0", "0, 60"})
     void replacesAVoterUnderContinuousWrites(int syncDelayMillis, int messageDelayMillis) {
         TestGroup group = new TestGroup(RaftOptions.DEFAULTS, "a", "b", "c", "c");

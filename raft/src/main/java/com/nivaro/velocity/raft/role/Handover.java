@@ -35,7 +35,10 @@ public final class Handover {
     private int backoffShift;
     private long failbackOffsetNanos = UNKNOWN_OFFSET;
 
-    /** When no follower had a lower penalty. */
+    /** The last freshness round that had started while no follower had a lower penalty. */
+    private long lastBestRound;
+
+    /** When no follower had a lower penalty, or its report preceded {@link #lastBestRound}. */
     private long lastBestNanos;
 
     public Handover(ReplicaContext context) {
@@ -47,6 +50,7 @@ public final class Handover {
     void reset() {
         target = null;
         sampledIndex = 0;
+        lastBestRound = context.rounds.getStartedRound();
         lastBestNanos = context.activeNanos;
         failbackOffsetNanos = UNKNOWN_OFFSET;
         healthySinceNanos = context.activeNanos;
@@ -107,6 +111,10 @@ public final class Handover {
             }
         }
         if (best == null || !context.penalty.isOutrankedBy(best.getPenalty(), combinePenalties(followers))) {
+            lastBestRound = context.rounds.getStartedRound();
+            lastBestNanos = context.activeNanos;
+        } else if (best.getEchoedRound() < lastBestRound) {
+            // Over a slow link, the follower's report is older than the change of the owner's penalty.
             lastBestNanos = context.activeNanos;
         }
         // When a third node fails, the owner can notice it before the follower has reported the same.
