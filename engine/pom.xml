@@ -18,11 +18,5 @@
       <artifactId>velocity-processor</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>com.nivaro.velocity</groupId>
-      <artifactId>velocity-checker</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>
