@@ -8,6 +8,7 @@
 **Cause.** Applying the two versions as one made the key limit its values. Only a restore prevented that.
 
 **Fix.** So does an accepted loss of the metadata group. A loss of partitions alone takes no schema version.
+This holds before `upgrade finalize` too: the leader stores the choice in the revision, as a flag that release 0.2.0 reads.
 
 **Test.** `SchemaHistoryTest.limitsNoValuesForASecondaryKeyThatIsAddedAfterALossOfMetadata` failed before.
 

@@ -10,16 +10,22 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
  * @param hasNumberedDecisionIds whether this cluster, or one that it was restored from, has run at the first feature
  *     level. Such ids then follow from a stream's id, as a restore of a backup from that level must assume
  * @param hasOtherSecret whether the cluster that was backed up had another secret, and so other hashes of keys
+ * @param isOfFirstRelease whether release 0.1.0 took the backup, and so may have added streams with its hash algorithm
  * @param lostSinceMillis the start of the restore's lost interval, or 0 if the cluster was not restored
  */
-public record RestoreOrigin(boolean hasNumberedDecisionIds, boolean hasOtherSecret, long lostSinceMillis) {
-    public static final RestoreOrigin NONE = new RestoreOrigin(false, false, 0);
+public record RestoreOrigin(
+        boolean hasNumberedDecisionIds, boolean hasOtherSecret, boolean isOfFirstRelease, long lostSinceMillis) {
+    public static final RestoreOrigin NONE = new RestoreOrigin(false, false, false, 0);
 
     static RestoreOrigin read(ByteReader reader) {
-        return new RestoreOrigin(reader.readBoolean(), reader.readBoolean(), reader.readVarLong());
+        return new RestoreOrigin(
+                reader.readBoolean(), reader.readBoolean(), reader.readBoolean(), reader.readVarLong());
     }
 
     void write(ByteWriter writer) {
-        writer.writeBoolean(hasNumberedDecisionIds).writeBoolean(hasOtherSecret).writeVarLong(lostSinceMillis);
+        writer.writeBoolean(hasNumberedDecisionIds)
+                .writeBoolean(hasOtherSecret)
+                .writeBoolean(isOfFirstRelease)
+                .writeVarLong(lostSinceMillis);
     }
 }

@@ -71,10 +71,11 @@ public record BackupSettings(
     }
 
     /** Describes this backup for a cluster whose secret has {@code restoredFingerprint}. No secret has 0. */
-    public RestoreOrigin createOrigin(long restoredFingerprint, long lostSinceMillis) {
+    public RestoreOrigin createOrigin(long restoredFingerprint, boolean isOfFirstRelease, long lostSinceMillis) {
         return new RestoreOrigin(
                 hasNumberedDecisionIds,
                 secretFingerprint != 0 && secretFingerprint != restoredFingerprint,
+                isOfFirstRelease,
                 lostSinceMillis);
     }
 

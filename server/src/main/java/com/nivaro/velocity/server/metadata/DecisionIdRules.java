@@ -18,12 +18,11 @@ final class DecisionIdRules {
     private DecisionIdRules() {}
 
     static SuccessorRules selectRules(MetadataState state) {
-        return state.featureLevels().activeLevel() < FeatureRange.SECOND_LEVEL
-                ? SuccessorRules.FIRST_LEVEL
-                : new SuccessorRules(
-                        true,
-                        !getOrigin(state).hasNumberedDecisionIds(),
-                        getOrigin(state).lostSinceMillis() == 0 && state.getLossCount() == 0);
+        boolean isSecondLevel = state.featureLevels().activeLevel() >= FeatureRange.SECOND_LEVEL;
+        return new SuccessorRules(
+                isSecondLevel,
+                isSecondLevel && !getOrigin(state).hasNumberedDecisionIds(),
+                getOrigin(state).lostSinceMillis() == 0 && state.getLossCount() == 0);
     }
 
     /** Must be part of the commit that activates the second feature level. */
@@ -36,6 +35,7 @@ final class DecisionIdRules {
                 new RestoreOrigin(
                         true,
                         history.restoreOrigin().hasOtherSecret(),
+                        history.restoreOrigin().isOfFirstRelease(),
                         history.restoreOrigin().lostSinceMillis())));
     }
 
@@ -46,19 +46,30 @@ final class DecisionIdRules {
                             + " order in which streams were added, which a restore takes from the file")
                     .formatted(StreamOrder.listAddedStreamNames(latest));
         }
-        if (!getOrigin(state).hasOtherSecret() || state.lastBackup() != null) {
+        String hashChange = describeHashChange(getOrigin(state));
+        if (hashChange == null || state.lastBackup() != null) {
             return null;
         }
         return next.getDeclaredStreams().stream()
                 .skip(latest.getStreams().size())
                 .filter(stream -> stream.getPrimaryKey().fields().stream().anyMatch(FieldDefinition::sensitive))
-                .map(stream -> ("stream %s has a sensitive primary key, and this cluster was restored with another"
-                                + " secret_file, so its repeated guarded appends would get other decision ids. Restore"
-                                + " with the old secret_file, or take a backup first if the old cluster had no such"
-                                + " appends")
-                        .formatted(stream.name()))
+                .map(stream -> ("stream %s has a sensitive primary key, and this cluster was restored %s, or take a"
+                                + " backup first if the old cluster had no such appends")
+                        .formatted(stream.name(), hashChange))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Returns why a stream that is added again may hash its keys differently, with the remedy, or null. */
+    private static @Nullable String describeHashChange(RestoreOrigin origin) {
+        if (origin.hasOtherSecret()) {
+            return "with another secret_file, so its repeated guarded appends would get other decision ids. Restore"
+                    + " with the old secret_file";
+        }
+        return origin.isOfFirstRelease()
+                ? "from a backup of release 0.1.0. Repeated guarded appends to a stream that 0.1.0 added would get other"
+                        + " decision ids. Restore and add the stream with 0.1.0 and then upgrade"
+                : null;
     }
 
     /** A file that the first feature level accepted in another order stays valid until it gets a new stream. */

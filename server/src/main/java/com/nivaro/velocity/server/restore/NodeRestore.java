@@ -74,8 +74,7 @@ public final class NodeRestore {
         this.source = source;
         this.catalog = catalog;
         BackupSettings stored = BackupSettings.decode(catalog.settings());
-        boolean isOfFirstRelease = catalog.sequence() == 0;
-        settings = isOfFirstRelease
+        settings = isOfFirstRelease()
                 ? stored.withSchemas(SchemaSource.markFirstReleaseSuccessor(stored.schemas()))
                 : stored;
         schema = Schema.parseHistory(settings.schemas());
@@ -211,6 +210,10 @@ public final class NodeRestore {
         return stored;
     }
 
+    private boolean isOfFirstRelease() {
+        return catalog.sequence() == 0;
+    }
+
     /** A configured id may have been used before, so the cluster then gets a random one when its nodes start. */
     private MetadataSnapshot writeMetadata(NodeConfig config, DataDirectory directory) throws IOException {
         ClusterLayout configured = config.layout();
@@ -225,6 +228,7 @@ public final class NodeRestore {
                                 layout.getPartitionCount(),
                                 settings.createOrigin(
                                         config.security().getSecretFingerprint(),
+                                        isOfFirstRelease(),
                                         getLostSince().toEpochMilli())))
                         .withInitialMembersChecksum(incarnation.hashCode()));
         if (isIdNew) {

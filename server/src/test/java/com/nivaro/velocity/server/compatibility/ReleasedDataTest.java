@@ -1,12 +1,16 @@
 package com.nivaro.velocity.server.compatibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.SchemaRisk;
+import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.Hashes;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
@@ -132,6 +136,7 @@ final class ReleasedDataTest {
             restore.restoreNode(NodeConfig.load(cluster.getConfigFile(nodeId)), _ -> {});
         }
         assertRestoredCluster();
+        assertNewSensitivePrimaryKeyIsRefusedOnlyForFirstRelease();
     }
 
     @Test
@@ -154,6 +159,26 @@ final class ReleasedDataTest {
     private void assertSchemaDefectsAreReported() {
         try (VelocityClient client = cluster.connectClient()) {
             assertThat(client.getStatus().problems()).anyMatch(problem -> problem.startsWith("the schema has 2 rule"));
+        }
+    }
+
+    /** Release 0.1.0 may have added the stream after its backup, with another hash algorithm. */
+    private void assertNewSensitivePrimaryKeyIsRefusedOnlyForFirstRelease() {
+        try (VelocityClient client = cluster.connectClient()) {
+            List<SchemaSource> sources = client.getMetadata().schemas();
+            // Omits the rules that only release 0.1.0 accepted.
+            String text =
+                    sources.getLast().text().replaceFirst("(?s)(  defects:.*?primary_key: card).*?(?=\n  \\S)", "$1")
+                            + "  payouts: {fields: {card: {type: string, sensitive: true}}, primary_key: card}\n";
+            var command = new MetadataCommand.ApplySchema(
+                    sources.size(), "next.yaml", new SchemaSource(text, false), Set.of(SchemaRisk.values()));
+            if (release.equals(FIRST_RELEASE)) {
+                assertThatThrownBy(() -> client.submitMetadataCommand(command, false))
+                        .hasMessageContaining("a backup of release 0.1.0");
+            } else {
+                assertThat(client.submitMetadataCommand(command, false).schemas())
+                        .hasSize(sources.size() + 1);
+            }
         }
     }
 

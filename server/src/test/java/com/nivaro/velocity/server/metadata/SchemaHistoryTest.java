@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.change.RollbackText;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
@@ -136,9 +137,12 @@ class SchemaHistoryTest {
 
     @Test
     void limitsNoValuesForASecondaryKeyThatIsAddedAfterALossOfMetadata() {
-        state = state.withVersion(LossCounts.getFirstNumber(1));
+        MetadataState recovered = state.withVersion(LossCounts.getFirstNumber(1));
 
-        assertNewSecondaryKeysLimitNoValues();
+        for (FeatureLevels levels : List.of(recovered.featureLevels(), FeatureLevels.FIRST)) {
+            state = recovered.withFeatureLevels(levels);
+            assertNewSecondaryKeysLimitNoValues();
+        }
     }
 
     private void assertNewSecondaryKeysLimitNoValues() {
@@ -169,6 +173,31 @@ class SchemaHistoryTest {
         assertThat(FIRST.resolveHistory(withSecret.addVersion(state, command).schemas())
                         .hasNamedDecisionIds(1))
                 .isTrue();
+    }
+
+    /** The decision id of a guarded append is derived from the hash of its sensitive primary key. */
+    @Test
+    @ExpectedToFail(message = "hash algorithm of the stream that is added again")
+    void keepsTheHashesOfALostStreamOfRelease010AfterTheRestoredClusterHasABackup() {
+        SchemaSource first = new SchemaSource(TEXT, false);
+        SchemaSource second =
+                new SchemaSource(TEXT + LOGINS.replace("user: string", "user: {type: string, sensitive: true}"), false);
+        Schema restored = Schema.parseHistory(List.of(first));
+        RestoreOrigin origin = new BackupSettings(7, List.of(first)).createOrigin(7, true, 1);
+        state = state.withSchemas(List.of(first))
+                .withServiceHistory(ServiceHistory.createRestored(2, origin))
+                .withLastBackup(new LastBackup(5, 6));
+
+        state = new SchemaCommands(restored, true)
+                .addVersion(state, new MetadataCommand.ApplySchema(1, "s.yaml", second));
+
+        assertThat(restored.resolveHistory(state.schemas())
+                        .getStreams()
+                        .getLast()
+                        .hashAlgorithm())
+                .as("hash algorithm of the stream that is added again")
+                .isEqualTo(
+                        restored.resolveSuccessor(second).getStreams().getLast().hashAlgorithm());
     }
 
     @Test
@@ -334,7 +363,7 @@ class SchemaHistoryTest {
     }
 
     private void restoreState(BackupSettings settings, long secretFingerprint) {
-        RestoreOrigin origin = BackupSettings.decode(settings.encode()).createOrigin(secretFingerprint, 1);
+        RestoreOrigin origin = BackupSettings.decode(settings.encode()).createOrigin(secretFingerprint, false, 1);
         ByteWriter writer = new ByteWriter();
         MetadataState.createInitial(state.layout(), TEXT)
                 .withSchemas(settings.schemas())

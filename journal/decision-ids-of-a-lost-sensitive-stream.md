@@ -1,0 +1,22 @@
+# Decision ids of a lost stream that release 0.1.0 added
+
+**Found** by an independent test of restores.
+
+**Symptom.** Release 0.1.0 takes a backup, and adds a stream with a sensitive primary key. After an upgrade, a restore and the same schema,
+20 of 20 repeated guarded appends had new decision ids, so a feed consumer would pay twice.
+
+**Cause.** The id is derived from the hash of the primary key. A stream of 0.1.0 uses SipHash, and one that a later release adds uses AES-CMAC.
+
+**No choice of algorithm is right.** After one backup, either 0.1.0 adds the stream and is then upgraded, or it is upgraded and 0.2.0 adds the stream.
+The two histories acknowledge different ids, and leave the same backup, secret, schema file and requests.
+
+**Fix.** A refusal. `RestoreOrigin` records that the backup is of 0.1.0, and the cluster refuses a new stream with a sensitive primary key until its own first backup,
+as it does [with another secret](decision-ids-of-streams-added-after-a-backup.md). The operator knows the history, and either restores and adds the stream with 0.1.0, or takes a backup.
+
+**What remains.** A scheduled backup that ends before the schema is applied also ends the refusal. `SchemaHistoryTest` has this case, as expected to fail.
+
+**Test.** `ReleasedDataTest.restoresABackup` failed before for 0.1.0. It also checks that the stream is accepted after a backup of 0.2.0.
+
+**Cost.** One byte of metadata at the second feature level. After such a restore, a stream of this kind that 0.1.0 did not add needs a backup first.
+
+**Elsewhere.** A backup of a later release has every stream of 0.1.0, because no node returns to that release.
