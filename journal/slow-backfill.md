@@ -5,5 +5,6 @@
 - **Fix.** Only the duration beyond 20 ms counts. The same batches allow 25,600 and 12,800 events/s.
 - **Test.** `BackfillPacerTest`; three cases fail with the fix reverted. One of them replaces an expectation of the old rule.
 - **Cost.** A backfill takes up to three times as much of a moderately loaded shard.
-- **Not shown.** The original run was not repeated, so this explains a slow backfill, but does not prove that that one was only slow.
-  A run of 100 s at 20,000/s passed, with one backfill beside a backup and a pause, but not beside a move.
+- **Slow, not stuck.** With the fix, the original command failed again on a saturated machine (load 50 to 65 on 32 CPUs): 8.1 million events were left at the suite's timeout of 202 s.
+  A second run was sampled and then stopped. All nine partitions had work, and 17.2 million events fell steadily by 17,000 per second, since a backfill yields to clients whose requests are late.
+  The suite's timeout grows with the bytes on disk only, so that command needs spare CPU. The timeout was not changed.
