@@ -9,6 +9,7 @@ import com.nivaro.velocity.processor.format.OutboxRecord;
 import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.record.RecordGeneration;
+import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -149,6 +150,27 @@ class SegmentExpiryTest {
         assertThat(fixture.getCounter("stored_events_bytes")).isEqualTo(4096);
         assertThat(findEvent(0, "8")).isNull();
         assertThat(findEvent(0, "7")).isEqualTo(conflict);
+    }
+
+    @Test
+    void defersARewriteThatWouldMakeEachLookupReadMegabytes() throws IOException {
+        fixture.writeRecords(RecordExpiry.NONE, records -> {
+            putEvent(records, 0, "expired", START - 2 * RETENTION);
+            for (int index = 0; index < 2000; index++) {
+                ByteWriter value = new ByteWriter().writeByte(1).writeVarLong(START);
+                value.writeVarLong(1).writeVarLong(++offset).writeVarLong(1);
+                PackedText.write(value, (index % 2 == 0 ? "Ab.-" : "cD+/").repeat(250));
+                TestRecords.putRecord(records, TestRecords.createEventKey(0, "e" + index), value.toByteArray());
+            }
+        });
+
+        fixture.writeRecords(createExpiry(START), _ -> {});
+        fixture.runMaintenance();
+
+        assertThat(fixture.getCounter("stored_events_bytes")).isLessThan(512 << 10);
+        assertThat(findEvent(0, "e7")).isNotNull();
+        fixture.writeRecords(createExpiry(START + RETENTION), _ -> {});
+        assertThat(findEvent(0, "expired")).isNull();
     }
 
     @Test

@@ -18,6 +18,9 @@ final class SegmentRewriter {
 
     private static final int MAX_PAGE_COUNT = 1 << (BlockAddress.PAGE_BITS - 1);
 
+    /** A lookup reads whole items, so a rewrite that would produce a larger one waits too. */
+    private static final int MAX_ITEM_BYTES = 256 << 10;
+
     private final StoreContext context;
     private final RecordReader reader;
     private final Segment source;
@@ -66,7 +69,9 @@ final class SegmentRewriter {
         try (var writer = new BlockWriter(context.directory(), target, pacer)) {
             boolean isComplete = reader.visitGroups(source, 0, pacer, (address, group) -> {
                 copyGroup(address, group, writer);
-                return writer.getPageIndex() <= maxPageCount && !isCancelled.getAsBoolean();
+                return writer.getPageIndex() <= maxPageCount
+                        && groups.getSize() <= MAX_ITEM_BYTES
+                        && !isCancelled.getAsBoolean();
             });
             if (!isComplete) {
                 return isCancelled.getAsBoolean() ? source : source.withCreatedTime(expiredTime + 1);
