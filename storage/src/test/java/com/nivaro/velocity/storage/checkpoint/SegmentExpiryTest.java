@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.OutboxRecord;
 import com.nivaro.velocity.processor.format.RecordExpiry;
@@ -152,8 +153,7 @@ class SegmentExpiryTest {
         assertThat(findEvent(0, "7")).isEqualTo(conflict);
     }
 
-    @Test
-    void defersARewriteThatWouldMakeEachLookupReadMegabytes() throws IOException {
+    private void expireEventBesideLongStrings() throws IOException {
         fixture.writeRecords(RecordExpiry.NONE, records -> {
             putEvent(records, 0, "expired", START - 2 * RETENTION);
             for (int index = 0; index < 2000; index++) {
@@ -166,6 +166,19 @@ class SegmentExpiryTest {
 
         fixture.writeRecords(createExpiry(START), _ -> {});
         fixture.runMaintenance();
+    }
+
+    @Test
+    @ExpectedToFail(message = "the expired event")
+    void deletesAnExpiredEventBesideLongRepeatedStrings() throws IOException {
+        expireEventBesideLongStrings();
+
+        assertThat(findEvent(0, "expired")).as("the expired event").isNull();
+    }
+
+    @Test
+    void defersARewriteThatWouldMakeEachLookupReadMegabytes() throws IOException {
+        expireEventBesideLongStrings();
 
         assertThat(fixture.getCounter("stored_events_bytes")).isLessThan(512 << 10);
         assertThat(findEvent(0, "e7")).isNotNull();
