@@ -103,6 +103,10 @@ final class ReleasedDataTest {
     void servesDataDirectoriesBeforeAndAfterItRewritesThem() throws Exception {
         createCluster(UUID.fromString(recording.get("cluster_id").asString()));
         extractArchive("cluster.zip", directory);
+        for (int nodeId : InProcessCluster.NODE_IDS) {
+            // An interrupted build leaves markers that are ahead of the recorded data.
+            cluster.deleteMarker(nodeId);
+        }
         cluster.startAllNodes();
         assertNodesFindQuotedKeysForEarlierClients();
         assertRecordedAnswers();
