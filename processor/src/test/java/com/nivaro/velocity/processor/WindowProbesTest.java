@@ -2,12 +2,14 @@ package com.nivaro.velocity.processor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,10 +51,43 @@ class WindowProbesTest {
         }
     }
 
+    /** A copy counts as an independent replica once the digests agree after a complete pass of probes. */
+    @Test
+    @ExpectedToFail(message = "digest after a complete pass over a masked wrong entry")
+    void detectsAWrongEntryBehindALargerOlderMaximum() {
+        Schema schema = Schema.parse("""
+                streams:
+                  charges:
+                    fields: {card: string, amount: int, note: string}
+                    primary_key: card
+                    aggregates: {card: {largest: {function: max, field: amount, window: 120s}}}
+                """, "s.yaml");
+        try (var owner = new PartitionState(schema, 0, 1, 1, null);
+                var follower = new PartitionState(schema, 0, 1, 2, null);
+                var unrelated = new PartitionState(schema, 0, 1, 3, null)) {
+            appendEvent(List.of(owner, follower), 500, NOW - 60_000);
+            appendEvent(List.of(owner, follower), 5);
+            appendEvent(List.of(unrelated), 7);
+            unrelated.beginCheckpoint().windowChunks().forEach(owner::replayWindowChunk);
+
+            applyDigest(owner, follower);
+            applyDigest(owner, follower);
+
+            assertThat(owner.getDigest().hasSampledAllWindows()).isTrue();
+            assertThat(owner.getDigest().getSampleValue())
+                    .as("digest after a complete pass over a masked wrong entry")
+                    .isNotEqualTo(follower.getDigest().getSampleValue());
+        }
+    }
+
     private static void appendEvent(List<PartitionState> states, int amount) {
+        appendEvent(states, amount, NOW);
+    }
+
+    private static void appendEvent(List<PartitionState> states, int amount, long eventTime) {
         PartitionState first = states.getFirst();
         byte[] body = new Requests(first.getSchema(), 0)
-                .encodeAppend("e", "c", NOW, Map.of("amount", amount, "note", "a note of the amount " + amount));
+                .encodeAppend("e", "c", eventTime, Map.of("amount", amount, "note", "a note of the amount " + amount));
         ByteWriter entry = new ByteWriter().writeLong(NOW);
         first.prepareWrite(FrameType.APPEND, new ByteReader(body)).writeCommand(new byte[1][], NOW, entry);
         states.forEach(state -> state.applyEntry(1, entry.toByteArray(), 0, null));
