@@ -108,6 +108,16 @@ final class StorageFailureTest {
                                         .count()
                                 == 2);
             }
+            cluster.stopNode(3);
+            try (VelocityClient client = cluster.connectClient()) {
+                waitUntil(
+                        "both replicas name the stopped peer, which may have their log",
+                        () -> client.getStatus().problems().stream()
+                                        .filter(problem ->
+                                                problem.contains("waiting for nodes [3], which may have the log"))
+                                        .count()
+                                == 2);
+            }
             restartWithFlippedManifests(cluster, "partition-0.damaged");
 
             try (VelocityClient client = cluster.connectClient()) {

@@ -207,9 +207,7 @@ public final class Verification {
             return "waiting for another verified or restarted replica to confirm that this disk is current";
         }
         if (findCopySource() == NO_NODE && peers.values().stream().anyMatch(this::wouldLoseDetachedEntries)) {
-            return ("the checkpoint was set aside as unreadable, and no peer has all of the log that follows it; repair its"
-                            + " manifest and restart this node, or run %s on it, which may lose acknowledged writes")
-                    .formatted(COMMAND);
+            return describeDetachedLog();
         }
         if (context.getOwnMask() == 0) {
             return context.getOwnerNodeId() == NO_NODE
@@ -237,6 +235,18 @@ public final class Verification {
         return sourceId == NO_NODE
                 ? "verifying that this disk is current"
                 : "catching up with the log of node %s".formatted(sourceId);
+    }
+
+    private String describeDetachedLog() {
+        List<Integer> silentIds = context.listPeerIds().stream()
+                .filter(peerId -> !peers.containsKey(peerId) || !isAnswering(peers.get(peerId)))
+                .toList();
+        String advice = silentIds.isEmpty()
+                ? ", and no peer has all of the log that follows it; repair its manifest"
+                : "; waiting for nodes %s, which may have the log that follows it; if they are permanently lost, repair the manifest"
+                        .formatted(silentIds);
+        return "the checkpoint was set aside as unreadable%s and restart this node, or run %s on it, which may lose acknowledged writes"
+                .formatted(advice, COMMAND);
     }
 
     /** Returns whether a copy from {@code peer} would replace later entries that a repaired manifest makes usable again. */
