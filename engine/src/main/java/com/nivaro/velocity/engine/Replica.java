@@ -151,7 +151,8 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
     boolean isCatchingUp(long nowNanos) {
         return raft.getOwnerNodeId() != NodeAddress.NO_NODE
                 && !isProvenCurrent(nowNanos)
-                && !replicaState.isWaitingForRepair();
+                && !replicaState.isWaitingForRepair()
+                && !raft.needsUnloadableCheckpoint();
     }
 
     boolean isProvenCurrent(long nowNanos) {

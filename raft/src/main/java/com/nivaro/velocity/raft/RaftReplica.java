@@ -320,6 +320,11 @@ public final class RaftReplica {
         return getOwnerNodeId() == NO_NODE ? "no owner: waiting for a majority of verified replicas" : "";
     }
 
+    /** Returns whether this replica can catch up only from a checkpoint that its owner could not load. */
+    public boolean needsUnloadableCheckpoint() {
+        return role instanceof FollowerRole follower && follower.needsUnloadableCheckpoint();
+    }
+
     public long getAppliedIndex() {
         return log.getAppliedIndex();
     }

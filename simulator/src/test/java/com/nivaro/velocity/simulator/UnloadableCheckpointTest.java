@@ -72,6 +72,20 @@ class UnloadableCheckpointTest {
         }
     }
 
+    @Test
+    void doesNotCountAsCatchingUpWhileItNeedsAnUnloadableCheckpoint() {
+        try (Scenario scenario = new Scenario()) {
+            writeCheckpoint(scenario);
+            SimulatedNode emptyNode = scenario.cluster.getNode(3);
+            emptyNode.kill();
+            emptyNode.getDisk().wipe();
+            restartNodes(scenario, 2);
+            assertThat(scenario.cluster.getNodes()).noneMatch(SimulatedNode::isCatchingUp);
+            assertThat(scenario.sendOnce(createRead(scenario), 3)).isInstanceOf(Refusal.class);
+            restartNodes(scenario, 0);
+        }
+    }
+
     private static void writeCheckpoint(Scenario scenario) {
         scenario.append(scenario.createCharge(5));
         scenario.runForMillis(100);

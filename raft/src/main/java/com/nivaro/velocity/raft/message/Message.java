@@ -78,6 +78,9 @@ public sealed interface Message {
         /** The owner and this follower are a commit quorum. */
         public static final int QUORUM = 4;
 
+        /** The owner could not load its checkpoint, so a copy of it fails. */
+        public static final int STATE_MISSING = 8;
+
         static Append read(long epoch, ByteReader reader) {
             return new Append(
                     epoch,

@@ -185,11 +185,15 @@ public final class FollowerProgress {
             batch = new EntryBatch(needsCheckpoint ? log.getLastPosition() : log.getPosition(nextIndex - 1), List.of());
         }
         context.rounds.startPiggybackedRound(nowNanos);
+        // The flag has the same feature level as the generation exchange.
+        boolean reportsMissingState = context.host.isStateMissing() && context.host.isGenerationExchangeEnabled();
         context.send(
                 nodeId,
                 new Append(
                         context.getEpoch(),
-                        flags | (isQuorumWithOwner ? Append.QUORUM : 0),
+                        flags
+                                | (isQuorumWithOwner ? Append.QUORUM : 0)
+                                | (reportsMissingState ? Append.STATE_MISSING : 0),
                         session,
                         log.getCommitIndex(),
                         durableIndex,

@@ -27,6 +27,7 @@ public final class FollowerRole implements Role {
     private boolean isAnswerDue;
     private boolean wasPaused;
     private boolean hasDiverged;
+    private boolean needsUnloadableCheckpoint;
     private @Nullable LogPosition rejectionHint;
 
     public FollowerRole(ReplicaContext context) {
@@ -37,6 +38,10 @@ public final class FollowerRole implements Role {
     /** Returns whether the owner's log contradicts an entry that was committed here, as after accepted data loss. */
     public boolean hasDiverged() {
         return hasDiverged;
+    }
+
+    public boolean needsUnloadableCheckpoint() {
+        return needsUnloadableCheckpoint;
     }
 
     /** Forgets how far the log matches the owner's, because it was changed by other means. */
@@ -62,6 +67,8 @@ public final class FollowerRole implements Role {
         ownerRound = Math.max(ownerRound, append.ownerRound());
         isAnswerDue |= append.hasFlag(Append.URGENT);
         context.checkpoints.setPeerNeededIndex(append.peerNeededIndex());
+        needsUnloadableCheckpoint =
+                append.hasFlag(Append.STATE_MISSING) && append.missingIndex() > log.getCommitIndex();
 
         switch (log.merge(append.batch())) {
             case ACCEPTED -> matchIndex = Math.max(matchIndex, append.batch().getLastIndex());
