@@ -7,4 +7,5 @@
 - **Cost.** A backfill takes up to three times as much of a moderately loaded shard.
 - **Slow, not stuck.** With the fix, the original command failed again on a saturated machine (load 50 to 65 on 32 CPUs): 8.1 million events were left at the suite's timeout of 202 s.
   A second run was sampled and then stopped. All nine partitions had work, and 17.2 million events fell steadily by 17,000 per second, since a backfill yields to clients whose requests are late.
+  Seed 3110 failed in the same way at the backfill of a rollback, with 0.9 million events left after 241 s.
   The suite's timeout grows with the bytes on disk only, so that command needs spare CPU. The timeout was not changed.
