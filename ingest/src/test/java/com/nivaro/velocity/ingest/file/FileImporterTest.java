@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.ingest.EventFormat;
@@ -303,6 +304,23 @@ final class FileImporterTest implements FileImporter.Listener {
         assertThat(readColumn(HEADER + "a1,c,m,1\n" + badRow + "\na3,c,m,1\nend,of,the,report", "id"))
                 .containsExactly("a1", "a3");
         assertThat(rejections).hasSize(2);
+    }
+
+    @Test
+    @ExpectedToFail(message = "the imported cards")
+    void misreadsNoRowBelowAHeaderThatResemblesTheRowsAboveIt() throws IOException {
+        fields.set(2, new Field("amount", FieldType.STRING, true, false));
+        assertThat(readColumn(HEADER + "a,c,m,low\nref,shop,pan,level\nb,m,c,low", "card"))
+                .as("the imported cards")
+                .containsOnly("c");
+    }
+
+    @Test
+    @ExpectedToFail(message = "the imported ids")
+    void rejectsARowOfTotalsWhoseLabelIsInAnotherColumn() throws IOException {
+        assertThat(readColumn(HEADER + "1,4000,m,5\n2,4001,m,6\n3,8001,Total,11", "id"))
+                .as("the imported ids")
+                .containsExactly("1", "2");
     }
 
     @Test

@@ -124,13 +124,7 @@ final class IncarnationTest {
         Path restored = Files.createDirectory(directory.resolve("restored"));
         UUID configuredId = new StoredBackups(backups).openBackup(null).createClusterId();
         try (var cluster = new InProcessCluster(restored, "", configuredId)) {
-            cluster.disableFounding();
-            restoreNodes(cluster, backups, List.of(2));
-            Path oldDisk = Files.move(restored.resolve("data-2"), restored.resolve("old-disk"));
-            restoreNodes(cluster, backups, InProcessCluster.NODE_IDS);
-            assertThat(canFoundIncarnation(cluster, List.of(1, 2))).isTrue();
-            startNodes(cluster, List.of(2, 3));
-            cluster.stopAllNodes();
+            Path oldDisk = runWithoutFirstNode(cluster, backups, restored);
             SoftAssertions softly = new SoftAssertions();
 
             cluster.deleteData(2, "");
@@ -154,6 +148,35 @@ final class IncarnationTest {
                     .isTrue();
             softly.assertAll();
         }
+    }
+
+    @Test
+    @ExpectedToFail(message = "with an old disk and no marker")
+    void foundsNoSecondIncarnationWithAnOldDiskAfterAReboot() throws Exception {
+        Path backups = createBackup();
+        Path restored = Files.createDirectory(directory.resolve("restored"));
+        try (var cluster = new InProcessCluster(
+                restored, "", new StoredBackups(backups).openBackup(null).createClusterId())) {
+            Path oldDisk = runWithoutFirstNode(cluster, backups, restored);
+            cluster.deleteData(2, "");
+            Files.move(oldDisk, restored.resolve("data-2"));
+            cluster.deleteMarker(2);
+            assertThat(canFoundIncarnation(cluster, List.of(1, 2)))
+                    .as("with an old disk and no marker")
+                    .isFalse();
+        }
+    }
+
+    /** Restores all nodes, starts and stops nodes 2 and 3, and returns the disk that node 2 had before its start. */
+    private Path runWithoutFirstNode(InProcessCluster cluster, Path backups, Path restored) throws Exception {
+        cluster.disableFounding();
+        restoreNodes(cluster, backups, List.of(2));
+        Path oldDisk = Files.move(restored.resolve("data-2"), restored.resolve("old-disk"));
+        restoreNodes(cluster, backups, InProcessCluster.NODE_IDS);
+        assertThat(canFoundIncarnation(cluster, List.of(1, 2))).isTrue();
+        startNodes(cluster, List.of(2, 3));
+        cluster.stopAllNodes();
+        return oldDisk;
     }
 
     /** Runs one round of node 1, in which only {@code waitingNodeIds} answer. */
