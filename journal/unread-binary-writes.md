@@ -1,11 +1,15 @@
-# Open: a write that waits unread in a binary connection can be logged after its timeout
+# A write that waited unread in a binary connection was logged after its timeout
 
 - **Found** while fixing [the same for HTTP](writes-logged-after-two-pauses.md).
-- **How it shows.** A write with a timeout of 1 s is logged after more than 2 s in the node's socket. A caller that has timed out has `outcome_unknown`, which allows a later effect.
-- **Cause.** A timeout counts from the reading of the request, less the pause that `PauseDetector` reports. It reports none once its estimate of the time to read the backlog has passed,
+- **How it showed.** A write with a timeout of 1 s was logged after more than 2 s in the node's socket. Its caller had `outcome_unknown`.
+- **Cause.** A timeout counted from the reading of the request, less the pause that `PauseDetector` reports. It reports none once its estimate of the time to read the backlog has passed,
   or if only one connection was not read, as when its client does not read the responses.
-- **Test.** `UnreadWriteTest` is expected to fail. It uses unread responses, which hold a write in the socket at any speed of the machine.
-- **Considered, and not implemented.**
-  - The socket's age of the last data, which HTTP uses, is reset by every later request on a shared connection.
-  - Charging each write the time since its connection was last drained would refuse current writes of a saturated connection, such as that of an import.
-  - A deadline in the request would cover every wait, but changes the protocol and needs the offset between the clocks of client and node.
+- **Fix.** `InputDelayTracker` bounds the wait of each write in one of two ways.
+  - The Java client states its send time on the node's monotonic clock, from readings that the node sends (`CLOCK`, `NodeClock`). That also covers the client's buffers and the network, and charges a current write
+    of a saturated connection nothing. The client asks for the readings in `HELLO`, and sends no time before it has one, so either side can be of 0.2.0.
+  - For other clients, the wait counts from the last instant at which the socket was known to be empty: a read that did not fill its buffer, or a poll without input.
+- **Tests.** `UnreadWriteTest.logsNoWriteThatTimedOutInTheSocket` was an expected failure, and passes with the same requests and assertion. Its other case, `SendTimeTest`, `NodeClockTest` and `InputDelayTrackerTest` use new interfaces.
+- **Elsewhere.** Unrouted writes and the `BIND` that waits for the lookup of a quoted key use the same bound. The HTTP gateway, `import` and the connector use the Java client.
+- **Cost.** 13 bytes per connection, at most once per millisecond with writes, and once per 50 ms with responses. One more reading of the clock per socket read and write. An earlier client whose socket
+  is never empty for a whole timeout gets `overloaded` for current writes too, until the backlog has been read.
+- **What remains.** Without a send time, as over HTTP or from a client of 0.2.0, a node cannot see a delay in the network or in the sender's buffers. `outcome_unknown` still allows a later effect, since a logged write can commit late.

@@ -8,4 +8,4 @@
   `forgetsALongPauseAlthoughShortOnesKeepFollowing` now expects the exact sums of its pauses. On real processes, at a lower load than the finder's, 0 of 1,800 charges were stored with the backlog, and 0 of 20 with two pauses.
 - **Elsewhere.** Shards and routed requests use the same detector.
 - **Cost.** One system call per HTTP write. A node that is short of CPU refuses somewhat more writes, and a pipelined write's timeout counts from its arrival.
-- **What remains.** Later data on a connection hides the age of earlier requests. The binary protocol, whose connections are shared, therefore has [only the detector's estimate](unread-binary-writes.md), as has HTTP without epoll.
+- **What remains.** Later data on a connection hides the age of earlier requests. The binary protocol, whose connections are shared, therefore needed [another fix](unread-binary-writes.md). HTTP without epoll has only the detector's estimate.

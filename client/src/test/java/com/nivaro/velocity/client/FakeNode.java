@@ -22,7 +22,9 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 
 /** One node of a {@link FakeCluster}, with a thread per connection. */
@@ -35,6 +37,9 @@ final class FakeNode {
 
     /** Whether a PING to the metadata group goes to the cluster's handler, instead of being answered. */
     volatile boolean scriptsConfirmations;
+
+    /** The instants of the CLOCK frames that clients have sent. */
+    final BlockingQueue<Long> sendTimes = new LinkedBlockingQueue<>();
 
     private final FakeCluster cluster;
     private final int nodeId;
@@ -81,6 +86,10 @@ final class FakeNode {
                 startThread(() -> serveSocket(socket));
             }
         });
+    }
+
+    void announceClock(long nodeNanos) {
+        sockets.forEach(socket -> sendFrame(socket, FrameType.CLOCK, writer -> writer.writeLong(nodeNanos)));
     }
 
     void announceLayout() {
@@ -142,6 +151,8 @@ final class FakeNode {
                                     schema,
                                     List.copyOf(cluster.owners.values()),
                                     List.of())::write);
+                } else if (type == FrameType.CLOCK) {
+                    sendTimes.add(frame.readLong());
                 } else if (!silentSockets.contains(socket)) {
                     FakeRequest request = new FakeRequest(
                             socket,

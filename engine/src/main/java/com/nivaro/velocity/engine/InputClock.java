@@ -25,7 +25,11 @@ final class InputClock {
 
     /** Returns for how long the current input may have waited because the shard was paused. */
     long getMaxDelayNanos() {
-        return pauseDetector.getMaxDelayNanos(readNanos());
+        return getMaxDelayNanos(readNanos());
+    }
+
+    long getMaxDelayNanos(long nowNanos) {
+        return pauseDetector.getMaxDelayNanos(nowNanos);
     }
 
     /** Records a poll at {@code nowNanos}, and when the next one is due. */

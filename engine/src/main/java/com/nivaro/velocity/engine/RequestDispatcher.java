@@ -38,7 +38,9 @@ final class RequestDispatcher {
         long requestId = frame.readVarLong();
         int partition = frame.readVarInt();
         long arrivalNanos = inputClock.readNanos();
-        long delayNanos = type.isForwardable() ? inputClock.getMaxDelayNanos() : 0;
+        long delayNanos = type.isForwardable()
+                ? Math.max(inputClock.getMaxDelayNanos(), session.getMaxDelayNanos(arrivalNanos))
+                : 0;
         long deadlineNanos = Request.readDeadlineNanos(frame, arrivalNanos - delayNanos);
         RequestMeter.Sample sample = meters.countRequest(type, arrivalNanos);
         Request request = new Request(session, requestId, deadlineNanos, sample);
@@ -75,7 +77,7 @@ final class RequestDispatcher {
                 case METADATA_COMMAND, READ_METADATA ->
                     throw new MalformedDataException(
                             "%s needs partition=%s".formatted(type, ClusterLayout.METADATA_PARTITION));
-                case HELLO, WELCOME, OWNER_CHANGED, LAYOUT_CHANGED, SCHEMA_CHANGED, RESPONSE ->
+                case HELLO, WELCOME, OWNER_CHANGED, LAYOUT_CHANGED, SCHEMA_CHANGED, CLOCK, RESPONSE ->
                     throw new MalformedDataException("frame type %s is not a request".formatted(type));
             }
         } catch (VelocityException exception) {

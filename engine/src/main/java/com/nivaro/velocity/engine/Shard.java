@@ -82,6 +82,11 @@ public final class Shard implements AutoCloseable {
         requestDispatcher.receiveRequest(session, frame);
     }
 
+    /** Returns for how long input that is read at {@code nowNanos} may have waited because the shard was paused. */
+    public long getMaxInputDelayNanos(long nowNanos) {
+        return inputClock.getMaxDelayNanos(nowNanos);
+    }
+
     /**
      * Handles one frame from another node or shard, without its length prefix, and keeps no reference to it. A frame
      * from an unknown node or for an absent replica is dropped: the sender has another version of the map.

@@ -58,6 +58,11 @@ public final class PauseDetector {
                 nowNanos < pause.drainedNanos ? pause.lengthNanos : 0);
     }
 
+    /** Returns the time from {@code startNanos} to {@code nowNanos}, or 0 if that is within a scheduling delay. */
+    public static long computeDelayNanos(long startNanos, long nowNanos) {
+        return isOverdue(startNanos, nowNanos) ? nowNanos - startNanos : 0;
+    }
+
     /** Returns the refusal of a write whose whole timeout may have passed in a pause. */
     public static VelocityException createRefusal() {
         return new VelocityException(

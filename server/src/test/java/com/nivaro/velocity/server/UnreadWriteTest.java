@@ -3,27 +3,32 @@ package com.nivaro.velocity.server;
 import static com.nivaro.velocity.server.RawConnection.readResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.frame.ClockFrames;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.protocol.frame.Responses;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A write that waits in a node's socket at a time for which {@code PauseDetector} reports no pause. */
+/** A write that waits on its way to a node, or in its socket, at a time for which {@code PauseDetector} reports no pause. */
 @Tag("extended")
 class UnreadWriteTest {
     private static final int TIMEOUT_MILLIS = 1_000;
@@ -35,31 +40,79 @@ class UnreadWriteTest {
     private static final int ATTEMPT_COUNT = 10;
 
     @Test
-    @ExpectedToFail(message = "the log time of the write")
     void logsNoWriteThatTimedOutInTheSocket(@TempDir Path directory) throws IOException, InterruptedException {
         try (InProcessCluster cluster = new InProcessCluster(directory, "")) {
-            Files.writeString(
-                    directory.resolve("schema.yaml"),
-                    "streams: {charges: {fields: {card: string}, primary_key: card}}");
-            cluster.startAllNodes();
-            try (VelocityClient client = cluster.connectClient()) {
-                String card = IntStream.range(0, 1000)
-                        .mapToObj(index -> "card-" + index)
-                        .filter(key -> client.getLayout().findPartition(key) == 0)
-                        .findFirst()
-                        .orElseThrow();
-                client.append("charges", Event.withId("first").with("card", card));
-                for (int attempt = 1; attempt <= ATTEMPT_COUNT; attempt++) {
-                    try (Socket socket =
-                            RawConnection.openSocket(cluster.getPort(1), encodeRequests("e" + attempt, card))) {
-                        assertNotLoggedAfterTimeout(socket);
-                    } catch (SocketException | MalformedDataException closedByNode) {
-                        if (attempt == ATTEMPT_COUNT) {
-                            throw closedByNode;
-                        }
+            String card = startCluster(cluster, directory);
+            for (int attempt = 1; attempt <= ATTEMPT_COUNT; attempt++) {
+                try (Socket socket =
+                        RawConnection.openSocket(cluster.getPort(1), encodeRequests("e" + attempt, card))) {
+                    assertNotLoggedAfterTimeout(socket);
+                } catch (SocketException | MalformedDataException closedByNode) {
+                    if (attempt == ATTEMPT_COUNT) {
+                        throw closedByNode;
                     }
                 }
             }
+        }
+    }
+
+    @Test
+    void countsTheTimeoutFromTheSendTimeThatTheClientStates(@TempDir Path directory) throws IOException {
+        try (InProcessCluster cluster = new InProcessCluster(directory, "")) {
+            String card = startCluster(cluster, directory);
+            ByteWriter hello = new ByteWriter();
+            int prefixOffset = FrameType.HELLO.beginFrame(hello);
+            new Hello(Hello.Role.CLIENT, 0).write(hello);
+            hello.writeString("").writeBoolean(true).writeBoolean(true).endLengthPrefix(prefixOffset);
+            try (Socket socket = RawConnection.openSocket(cluster.getPort(1), hello);
+                    VelocityClient client = cluster.connectClient()) {
+                ByteReader clock = RawConnection.readFrame(socket);
+                assertThat(FrameType.read(clock)).isEqualTo(FrameType.CLOCK);
+                long expiredNanos = clock.readLong() - TimeUnit.MINUTES.toNanos(1);
+
+                assertThat(sendAppend(socket, expiredNanos, "late", card))
+                        .isEqualTo(ErrorCode.OVERLOADED.getWireCode());
+                InProcessCluster.waitUntil(
+                        "a current write is accepted on the same connection",
+                        () -> sendAppend(socket, MonotonicClock.nanoTime(), "current", card) == Responses.STATUS_OK);
+
+                assertThat(client.append("charges", Event.withId("late").with("card", card))
+                                .isDuplicate())
+                        .isFalse();
+            }
+        }
+    }
+
+    /** Returns the status of the response. */
+    private static int sendAppend(Socket socket, long sendNanos, String eventId, String card) {
+        ByteWriter output = new ByteWriter();
+        ClockFrames.writeFrame(output, sendNanos);
+        try {
+            socket.getOutputStream().write(writeAppend(output, eventId, card).toByteArray());
+            ByteReader frame = RawConnection.readFrame(socket);
+            while (FrameType.read(frame) != FrameType.RESPONSE) {
+                frame = RawConnection.readFrame(socket);
+            }
+            frame.readVarLong();
+            return frame.readByte();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** Returns a card of partition 0, once that accepts writes. */
+    private static String startCluster(InProcessCluster cluster, Path directory) throws IOException {
+        Files.writeString(
+                directory.resolve("schema.yaml"), "streams: {charges: {fields: {card: string}, primary_key: card}}");
+        cluster.startAllNodes();
+        try (VelocityClient client = cluster.connectClient()) {
+            String card = IntStream.range(0, 1000)
+                    .mapToObj(index -> "card-" + index)
+                    .filter(key -> client.getLayout().findPartition(key) == 0)
+                    .findFirst()
+                    .orElseThrow();
+            client.append("charges", Event.withId("first").with("card", card));
+            return card;
         }
     }
 
@@ -82,6 +135,10 @@ class UnreadWriteTest {
         for (int index = 0; index < STATUS_REQUEST_COUNT; index++) {
             output.endLengthPrefix(beginRequest(output, FrameType.STATUS));
         }
+        return writeAppend(output, eventId, card);
+    }
+
+    private static ByteWriter writeAppend(ByteWriter output, String eventId, String card) {
         int prefixOffset = beginRequest(output, FrameType.APPEND);
         PackedText.write(output.writeVarLong(0).writeByte(0), eventId);
         PackedText.write(output, card);

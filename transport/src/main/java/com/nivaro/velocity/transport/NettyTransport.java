@@ -5,6 +5,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -39,6 +40,13 @@ public final class NettyTransport {
     /** Returns how long ago the kernel last received data for {@code channel}, or 0 if that is unknown. */
     public static long getInputAgeMillis(Channel channel) {
         return channel instanceof EpollSocketChannel socket ? socket.tcpInfo().lastDataRecv() : 0;
+    }
+
+    /** Returns whether the last read of {@code channel} left its socket empty. Only for the channel's event loop. */
+    @SuppressWarnings("deprecation") // Netty returns the handle only as its deprecated supertype.
+    public static boolean isInputDrained(Channel channel) {
+        RecvByteBufAllocator.Handle handle = channel.unsafe().recvBufAllocHandle();
+        return handle.lastBytesRead() < handle.attemptedBytesRead();
     }
 
     public static Class<? extends Channel> getChannelClass() {

@@ -15,6 +15,11 @@ public interface ClientSession {
         return false;
     }
 
+    /** Returns how much of the current request's timeout may have passed before {@code nowNanos}. */
+    default long getMaxDelayNanos(long nowNanos) {
+        return 0;
+    }
+
     /** Ends a request without a response, because the session is closed. */
     default void abandonRequest() {}
 

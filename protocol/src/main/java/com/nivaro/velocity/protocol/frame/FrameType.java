@@ -34,7 +34,8 @@ public enum FrameType {
 
     BACKUP_STEP(75),
     MARK_HISTORY(77),
-    ACCEPT_RESTORE(76);
+    ACCEPT_RESTORE(76),
+    CLOCK(5);
 
     private static final @Nullable FrameType[] BY_CODE = new FrameType[256];
 
@@ -67,6 +68,11 @@ public enum FrameType {
     /** Returns whether a follower passes a request of this type to the owner, and then answers it itself. */
     public boolean isForwardable() {
         return this == APPEND || this == BIND || this == DECIDE;
+    }
+
+    /** Returns whether {@code frame}, which is not empty and is not advanced, has this type. */
+    public boolean isTypeOf(ByteReader frame) {
+        return (frame.getArray()[frame.getOffset()] & 0xFF) == code;
     }
 
     /** Starts a frame of this type and returns the offset to pass to {@link ByteWriter#endLengthPrefix}. */

@@ -63,6 +63,9 @@ public abstract class FrameHandler extends ChannelInboundHandlerAdapter {
         return receiving;
     }
 
+    /** Called for each piece of input from the channel, before its frames are received. */
+    protected void onInput() {}
+
     /** Returns false to leave further frames in {@link #frames}, until the next {@link #receiveBufferedFrames}. */
     protected boolean canReceiveFrame() {
         return true;
@@ -94,6 +97,7 @@ public abstract class FrameHandler extends ChannelInboundHandlerAdapter {
         ByteBuf input = (ByteBuf) message;
         frames.addInput(input, input.readableBytes(), ByteBuf::readBytes);
         input.release();
+        onInput();
         receiveBufferedFrames();
     }
 

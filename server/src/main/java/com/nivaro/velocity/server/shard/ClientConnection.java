@@ -6,15 +6,20 @@ import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.ClockFrames;
 import com.nivaro.velocity.protocol.frame.FrameBuffer;
+import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.UnroutedRequest;
 import com.nivaro.velocity.server.network.FrameHandler;
 import com.nivaro.velocity.server.network.Sockets;
 import com.nivaro.velocity.server.security.Caller;
 import com.nivaro.velocity.server.security.FrameAuthorizer;
+import com.nivaro.velocity.server.threads.ProcessPauses;
+import com.nivaro.velocity.transport.NettyTransport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -37,11 +42,13 @@ final class ClientConnection extends FrameHandler implements ClientSession {
     /** The clock is read once for this many frames. */
     private static final int FRAMES_PER_TIME_CHECK = 16;
 
+    private static final long CLOCK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private final Shard shard;
     private final ClientConnections clients;
 
-    /** Whether the client looks up the quoted spelling of an idempotency key itself. */
-    private final boolean findsQuotedKeys;
+    private final ClientCapabilities capabilities;
+    private final InputDelayTracker delayTracker;
 
     private FrameAuthorizer authorizer;
     private final Supplier<ByteWriter> responseBufferSupplier = this::beginResponse;
@@ -52,6 +59,7 @@ final class ClientConnection extends FrameHandler implements ClientSession {
     private long pauseStartNanos;
     private boolean hasRecentInput;
     private long reportedBytes;
+    private long nextClockNanos = MonotonicClock.nanoTime();
     private int sliceFrameCount;
     private long sliceStartNanos;
 
@@ -66,13 +74,41 @@ final class ClientConnection extends FrameHandler implements ClientSession {
             Shard shard,
             ClientConnections clients,
             FrameAuthorizer authorizer,
-            boolean findsQuotedKeys) {
+            ClientCapabilities capabilities) {
         super(channel, frames, Limits.MAX_REQUEST_FRAME_BYTES);
         this.shard = shard;
         this.clients = clients;
-        this.findsQuotedKeys = findsQuotedKeys;
+        this.capabilities = capabilities;
         this.authorizer = authorizer;
         channel.config().setWriteBufferWaterMark(PAUSE_LIMITS);
+        delayTracker = new InputDelayTracker(
+                this::getEarliestArrivalNanos,
+                task -> clients.getInputScheduler().addContinuation(task, channel.eventLoop()));
+        delayTracker.recordResumption();
+        // It precedes WELCOME, on which the client sends its waiting writes.
+        writeClockIfDue();
+    }
+
+    private long getEarliestArrivalNanos() {
+        long nowNanos = MonotonicClock.nanoTime();
+        return nowNanos - shard.getMaxInputDelayNanos(nowNanos);
+    }
+
+    @Override
+    public long getMaxDelayNanos(long nowNanos) {
+        return delayTracker.getMaxDelayNanos(nowNanos);
+    }
+
+    /** As {@link ProcessPauses#shortenTimeout(Duration)}, and also counts the wait of the current request. */
+    Duration shortenTimeout(Duration timeout) {
+        return ProcessPauses.subtractDelay(timeout, getMaxDelayNanos(MonotonicClock.nanoTime()));
+    }
+
+    @Override
+    protected void onInput() {
+        if (!isPreempted) {
+            delayTracker.recordInput();
+        }
     }
 
     @Override
@@ -94,6 +130,8 @@ final class ClientConnection extends FrameHandler implements ClientSession {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
+        delayTracker.recordReadEnd(
+                NettyTransport.isInputDrained(channel), !channel.config().isAutoRead());
         hasRecentInput = true;
         sliceFrameCount = 0;
         reportBufferBytes();
@@ -124,7 +162,13 @@ final class ClientConnection extends FrameHandler implements ClientSession {
 
     /** A client that does not read its responses gets no time slice until it does. */
     private void scheduleInput() {
-        channel.config().setAutoRead(!paused && !isPreempted && isReceiving());
+        boolean isReading = !paused && !isPreempted && isReceiving();
+        if (isReading) {
+            delayTracker.recordResumption();
+        } else {
+            delayTracker.recordSuspension();
+        }
+        channel.config().setAutoRead(isReading);
         if (isPreempted && !paused && !isContinuationQueued) {
             isContinuationQueued = true;
             clients.getInputScheduler().addContinuation(this::continueInput, channel.eventLoop());
@@ -144,10 +188,17 @@ final class ClientConnection extends FrameHandler implements ClientSession {
 
     @Override
     public void receiveFrame(ByteReader frame) {
+        if (capabilities.acceptsClock() && FrameType.CLOCK.isTypeOf(frame)) {
+            FrameType.read(frame);
+            delayTracker.setSendTime(frame.readLong());
+            return;
+        }
         if (!authorizer.authorizeRequest(frame, responseBufferSupplier)) {
             return;
         }
-        if (!findsQuotedKeys && clients.getSchema().mayHaveQuotedKeys() && QuotedKeyChecks.isBinding(frame)) {
+        if (!capabilities.findsQuotedKeys()
+                && clients.getSchema().mayHaveQuotedKeys()
+                && FrameType.BIND.isTypeOf(frame)) {
             clients.getQuotedKeyChecks().receiveBinding(this, frame);
         } else {
             dispatchRequest(frame);
@@ -169,6 +220,7 @@ final class ClientConnection extends FrameHandler implements ClientSession {
             if (overflowed || channel.bytesBeforeWritable() > MAX_QUEUED_BYTES) {
                 closeSlowClient();
             } else {
+                writeClockIfDue();
                 Sockets.sendBuffer(channel, responses);
             }
         }
@@ -177,6 +229,14 @@ final class ClientConnection extends FrameHandler implements ClientSession {
             responses = new ByteWriter();
         }
         reportBufferBytes();
+    }
+
+    private void writeClockIfDue() {
+        long nowNanos = MonotonicClock.nanoTime();
+        if (capabilities.acceptsClock() && nowNanos - nextClockNanos >= 0) {
+            nextClockNanos = nowNanos + CLOCK_INTERVAL_NANOS;
+            ClockFrames.writeFrame(responses, nowNanos);
+        }
     }
 
     long getReportedBytes() {

@@ -12,7 +12,6 @@ import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Responses;
 import com.nivaro.velocity.server.network.NetworkContext;
-import com.nivaro.velocity.server.threads.ProcessPauses;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -39,12 +38,6 @@ final class QuotedKeyChecks {
         this.announcedSchemaVersion = announcedSchemaVersion;
     }
 
-    /** Returns whether {@code frame}, which is not advanced, is a {@code BIND}. */
-    static boolean isBinding(ByteReader frame) {
-        return FrameType.read(new ByteReader(frame.getArray(), frame.getOffset(), frame.getRemaining()))
-                == FrameType.BIND;
-    }
-
     void receiveBinding(ClientConnection connection, ByteReader frame) {
         FrameType.read(frame);
         long requestId = frame.readVarLong();
@@ -52,7 +45,7 @@ final class QuotedKeyChecks {
         Duration timeout = Duration.ofMillis(Math.clamp(frame.readVarLong(), 0, Limits.MAX_TIMEOUT_MILLIS));
         try {
             long deadlineNanos = MonotonicClock.nanoTime()
-                    + ProcessPauses.shortenTimeout(timeout).toNanos();
+                    + connection.shortenTimeout(timeout).toNanos();
             Binding binding = new Binding(requestId, partition, deadlineNanos, frame.readBytes(frame.getRemaining()));
             startCheck(binding)
                     .whenCompleteAsync(

@@ -38,10 +38,10 @@ public record ShardRouter(
         switch (hello.role()) {
             case CLIENT -> {
                 Caller caller = connection.admitClient(rest);
-                boolean findsQuotedKeys = rest.hasRemaining() && rest.readByte() == 1;
+                ClientCapabilities capabilities = ClientCapabilities.read(rest);
                 connection.releaseChannel(
                         CLIENT_READS_PER_ITERATION,
-                        (channel, frames) -> shard.adoptClient(channel, frames, caller, findsQuotedKeys));
+                        (channel, frames) -> shard.adoptClient(channel, frames, caller, capabilities));
             }
             case PEER -> {
                 int nodeId = connection.authenticateNode(hello, rest);

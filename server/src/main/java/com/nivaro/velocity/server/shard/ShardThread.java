@@ -350,9 +350,9 @@ public final class ShardThread implements ShardHost {
         return replicaReports;
     }
 
-    void adoptClient(Channel channel, FrameBuffer frames, Caller caller, boolean findsQuotedKeys) {
+    void adoptClient(Channel channel, FrameBuffer frames, Caller caller, ClientCapabilities capabilities) {
         FrameHandler.adoptChannel(
-                loop, channel, () -> clients.addConnection(channel, frames, getShard(), caller, findsQuotedKeys));
+                loop, channel, () -> clients.addConnection(channel, frames, getShard(), caller, capabilities));
     }
 
     void adoptPeer(Channel channel, FrameBuffer frames, int nodeId, int peerShardIndex) {

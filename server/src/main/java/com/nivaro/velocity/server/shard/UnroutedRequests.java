@@ -52,8 +52,7 @@ final class UnroutedRequests {
         pendingBytes += request.byteCount;
         try {
             Duration timeout = Duration.ofMillis(timeoutMillis);
-            Duration delay =
-                    type.isForwardable() ? timeout.minus(ProcessPauses.shortenTimeout(timeout)) : Duration.ZERO;
+            Duration delay = type.isForwardable() ? timeout.minus(connection.shortenTimeout(timeout)) : Duration.ZERO;
             routeRequest(type, frame, pinnedNodeId, request.deadlineNanos - delay.toNanos())
                     .whenCompleteAsync(
                             (answer, failure) -> {

@@ -46,7 +46,8 @@ public final class ProcessPauses {
         return subtractDelay(timeout, ageMillis < MIN_INPUT_AGE_MILLIS ? 0 : TimeUnit.MILLISECONDS.toNanos(ageMillis));
     }
 
-    private static Duration subtractDelay(Duration timeout, long minDelayNanos) {
+    /** As {@link #shortenTimeout(Duration)}, and subtracts at least {@code minDelayNanos}. */
+    public static Duration subtractDelay(Duration timeout, long minDelayNanos) {
         long delayNanos = Math.max(minDelayNanos, DETECTOR.getMaxDelayNanos(MonotonicClock.nanoTime()));
         Duration remaining = timeout.minusNanos(delayNanos);
         if (delayNanos > 0 && remaining.toMillis() <= 0) {

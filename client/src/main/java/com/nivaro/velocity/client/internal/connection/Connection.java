@@ -2,6 +2,7 @@ package com.nivaro.velocity.client.internal.connection;
 
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.VelocityException;
@@ -66,6 +67,7 @@ public final class Connection {
     private final int shardIndex;
     private final ByteWriter output = new ByteWriter(4096);
     private @Nullable Channel channel;
+    private NodeClock nodeClock = new NodeClock();
     private boolean ready;
     private boolean closed;
     private boolean probing;
@@ -198,14 +200,23 @@ public final class Connection {
         flush();
     }
 
-    /** Buffers a request until the pool's next flush. */
+    /** Buffers a request until the pool's next flush. {@code timeoutMillis} counts from {@code nowNanos}. */
     public void writeRequest(
-            FrameType type, long requestId, int partition, long timeoutMillis, byte[] body, int bodyLength) {
+            FrameType type,
+            long requestId,
+            int partition,
+            long nowNanos,
+            long timeoutMillis,
+            byte[] body,
+            int bodyLength) {
         if (output.isEmpty()) {
             listener.requestFlush(this);
         }
         if (unansweredCount++ == 0) {
             silentCheckCount = 0;
+        }
+        if (type.isForwardable()) {
+            nodeClock.writeSendTime(output, nowNanos);
         }
         int prefixOffset = type.beginFrame(output);
         output.writeVarLong(requestId).writeVarLong(partition).writeVarLong(timeoutMillis);
@@ -236,7 +247,14 @@ public final class Connection {
             }
         } else if (silentCheckCount >= (unansweredCount > 0 ? PROBE_AFTER_CHECKS : IDLE_PROBE_AFTER_CHECKS)) {
             probing = true;
-            writeRequest(FrameType.PING, PING_REQUEST_ID, 0, Limits.MAX_TIMEOUT_MILLIS, EMPTY_BODY, 0);
+            writeRequest(
+                    FrameType.PING,
+                    PING_REQUEST_ID,
+                    0,
+                    MonotonicClock.nanoTime(),
+                    Limits.MAX_TIMEOUT_MILLIS,
+                    EMPTY_BODY,
+                    0);
         }
     }
 
@@ -256,6 +274,7 @@ public final class Connection {
         boolean wasReady = ready;
         addressIndex += wasReady ? 0 : 1;
         channel = null;
+        nodeClock = new NodeClock();
         ready = false;
         probing = false;
         unansweredCount = 0;
@@ -279,7 +298,7 @@ public final class Connection {
         return Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName());
     }
 
-    private void receiveFrame(ByteReader frame) {
+    private void receiveFrame(ByteReader frame, long arrivalNanos) {
         FrameType type = ready ? FrameType.readIfKnown(frame) : FrameType.read(frame);
         if (type == null) {
             // An announcement of a later release.
@@ -288,6 +307,8 @@ public final class Connection {
         if (ready && type == FrameType.RESPONSE) {
             unansweredCount--;
             listener.onResponse(this, frame);
+        } else if (type == FrameType.CLOCK) {
+            nodeClock.addSample(frame.readLong(), arrivalNanos);
         } else if (ready && type == FrameType.OWNER_CHANGED) {
             listener.updateOwner(PartitionOwner.read(frame));
         } else if (ready && type == FrameType.LAYOUT_CHANGED) {
@@ -332,6 +353,7 @@ public final class Connection {
             } finally {
                 ReferenceCountUtil.release(message);
             }
+            long arrivalNanos = MonotonicClock.nanoTime();
             while (context.channel().equals(channel)) {
                 probing = false;
                 silentCheckCount = 0;
@@ -339,7 +361,7 @@ public final class Connection {
                 if (frame == null) {
                     return;
                 }
-                receiveFrame(frame);
+                receiveFrame(frame, arrivalNanos);
             }
         }
 

@@ -43,8 +43,8 @@ public final class Handshake {
         }
         int prefixOffset = FrameType.HELLO.beginFrame(output);
         hello.write(output);
-        // The flag says that this client looks up the quoted spelling of an idempotency key itself.
-        output.writeString(secret == null ? "" : secret).writeBoolean(true);
+        // The flags say that this client looks up the quoted spelling of an idempotency key, and accepts CLOCK.
+        output.writeString(secret == null ? "" : secret).writeBoolean(true).writeBoolean(true);
         output.endLengthPrefix(prefixOffset);
     }
 }

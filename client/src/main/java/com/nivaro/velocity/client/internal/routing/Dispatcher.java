@@ -373,7 +373,7 @@ public final class Dispatcher {
         }
         long timeoutMillis = (request.nodeDeadlineNanos - nowNanos + MILLISECOND - 1) / MILLISECOND;
         request.candidates[index].writeRequest(
-                request.type, request.id, request.partition, timeoutMillis, request.body, request.bodyLength);
+                request.type, request.id, request.partition, nowNanos, timeoutMillis, request.body, request.bodyLength);
     }
 
     /** The node may have been cut off or paused during a change of the schema, and this client with it. */
