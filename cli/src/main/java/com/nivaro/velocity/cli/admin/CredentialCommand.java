@@ -3,6 +3,7 @@ package com.nivaro.velocity.cli.admin;
 import com.nivaro.velocity.cli.common.StandardOutput;
 import com.nivaro.velocity.client.Credential;
 import com.nivaro.velocity.server.config.ChecksummedFile;
+import com.nivaro.velocity.server.config.TextFiles;
 import com.nivaro.velocity.server.security.CredentialEntry;
 import com.nivaro.velocity.testkit.cluster.LocalSecrets;
 import java.io.IOException;
@@ -77,7 +78,7 @@ public final class CredentialCommand {
     @Command(name = "list", description = "Print the name and the roles of each credential.")
     void listCredentials(@Mixin FileOptions options) throws IOException {
         Path file = options.getFile();
-        CredentialEntry.parseFile(Files.readString(file), file.toString())
+        CredentialEntry.parseFile(TextFiles.readText(file), file.toString())
                 .forEach(entry -> System.out.println(entry.name() + " " + String.join(" ", entry.grants())));
     }
 
@@ -102,7 +103,8 @@ public final class CredentialCommand {
                 FileChannel.open(Path.of(target + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             lockChannel.lock();
             Path temporaryFile = Path.of(target + ".tmp");
-            List<String> lines = new ArrayList<>(Files.exists(target) ? Files.readAllLines(target) : List.of());
+            List<String> lines = new ArrayList<>(
+                    Files.exists(target) ? TextFiles.readText(target).lines().toList() : List.of());
             edit.accept(lines);
             CredentialEntry.parseFile(String.join("\n", lines), file.toString());
             if (exists) {

@@ -16,6 +16,7 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.raft.RaftReplica;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -35,6 +36,7 @@ public final class Owner {
     private final RaftReplica raft;
     private final PartitionState state;
     private final RecordBudget.Account budget;
+    private final Checkpointer checkpointer;
     private final RecordLookups lookups;
     private final RecordLatches latches;
     private final EntryProposer proposer;
@@ -58,6 +60,7 @@ public final class Owner {
         clock = context.clock();
         this.raft = raft;
         this.state = state;
+        this.checkpointer = checkpointer;
         state.setClusterLostSinceMillis(host.getLostSinceMillis());
         budget = context.writeBudget().openAccount();
         lookups = new RecordLookups(state, storage, budget);
@@ -169,6 +172,14 @@ public final class Owner {
                 refuseWrite(write, ErrorCode.OVERLOADED, "the request timed out before it was logged");
             } else if (write.hasFailedLookup) {
                 refuseWrite(write, ErrorCode.OVERLOADED, "the owner cannot read its stored records");
+            } else if (write.prepared.getOutcomeStreamId() != PreparedWrite.NO_OUTCOME
+                    && (host.isReserveExhausted() || checkpointer.isBehind())) {
+                // Admission has weighed only the request, whose outcome can be thousands of times as large.
+                refuseWrite(
+                        write,
+                        ErrorCode.OVERLOADED,
+                        "the owner has no room for the outcome: "
+                                + Objects.requireNonNullElse(host.getResourceShortage(), "checkpoints are behind"));
             } else if (timeProblem != null && write.prepared.getRequiredTime() > supportedTime) {
                 refuseWrite(write, ErrorCode.NO_QUORUM, timeProblem);
             } else {

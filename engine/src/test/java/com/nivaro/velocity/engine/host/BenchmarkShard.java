@@ -37,6 +37,7 @@ final class BenchmarkShard implements ShardHost, ClientSession, PartitionStorage
     final Shard shard;
     final List<PartitionState> states = new ArrayList<>();
     long nowNanos;
+    boolean isReserveExhausted;
     long logBytes;
     boolean areCheckpointsStalled;
 
@@ -115,6 +116,11 @@ final class BenchmarkShard implements ShardHost, ClientSession, PartitionStorage
     @Override
     public boolean isNodeCatchingUp() {
         return false;
+    }
+
+    @Override
+    public boolean isReserveExhausted() {
+        return isReserveExhausted;
     }
 
     @Override

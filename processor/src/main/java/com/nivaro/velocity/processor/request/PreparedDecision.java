@@ -33,6 +33,11 @@ record PreparedDecision(
     }
 
     @Override
+    public int getOutcomeStreamId() {
+        return stream.id();
+    }
+
+    @Override
     public int getSnapshotCount() {
         return (body.hasEvent() ? 1 : 0) + (stream.hasState() ? 1 : 0);
     }

@@ -24,6 +24,11 @@ record PreparedGuardedAppend(
     }
 
     @Override
+    public int getOutcomeStreamId() {
+        return append.stream().id();
+    }
+
+    @Override
     public int getSnapshotCount() {
         return append.stream().hasState() ? 1 : 0;
     }

@@ -11,6 +11,13 @@ public interface PreparedWrite {
     /** The {@link #getRequiredTime} of a write that takes its own time from the log. */
     long EXACT_TIME = Long.MAX_VALUE;
 
+    int NO_OUTCOME = -1;
+
+    /** Returns the id of the stream in which the write stores an outcome, or {@link #NO_OUTCOME}. */
+    default int getOutcomeStreamId() {
+        return NO_OUTCOME;
+    }
+
     /** Returns the lowest lower bound of the true time that suffices to log this write. */
     default long getRequiredTime() {
         return ANY_TIME;

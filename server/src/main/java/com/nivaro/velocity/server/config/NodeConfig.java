@@ -11,7 +11,6 @@ import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -203,7 +202,7 @@ public record NodeConfig(
 
     private static String readText(Path file) {
         try {
-            return Files.readString(file);
+            return TextFiles.readText(file);
         } catch (IOException exception) {
             throw new ConfigException(
                     "cannot read %s (%s)".formatted(file, exception.getClass().getSimpleName()), exception);

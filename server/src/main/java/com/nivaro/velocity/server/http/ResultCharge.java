@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** One request's share of the {@link BufferBudget}, for the answers that it holds until its response is encoded. Thread-safe. */
 final class ResultCharge {
     private static final int VALUE_BYTES = 16;
+    private static final long MAP_ENTRY_BYTES = 64;
 
     // The objects around the values of an included key. A small request can name thousands of those keys.
     private static final int INCLUDED_ANSWER_BYTES = 256;
@@ -36,8 +37,8 @@ final class ResultCharge {
     static long estimateBytes(@Nullable Object result) {
         return switch (result) {
             case String text -> VALUE_BYTES + text.length();
-            case Map<?, ?> members -> sumBytes(members.values());
-            case Aggregates aggregates -> estimateBytes(aggregates.getValues());
+            case Map<?, ?> members -> members.size() * MAP_ENTRY_BYTES + sumBytes(members.values());
+            case Aggregates aggregates -> sumBytes(aggregates.getValues().values());
             case AppendResult append ->
                 estimateBytes(append.aggregates())
                         + estimateBytes(append.included())
@@ -66,19 +67,21 @@ final class ResultCharge {
     }
 
     /**
-     * Starts {@code call} with a predicate that admits its partial answers. Those larger than {@code uncountedBytes} are
+     * Starts {@code call} with a predicate that admits its partial answers. Those beyond a total of {@code uncountedBytes} are
      * charged until the call ends. An append's answer includes the {@code includedKeyCount} reads that it starts.
      */
     <T> CompletableFuture<T> chargePartialAnswers(
             int uncountedBytes, int includedKeyCount, Function<Predicate<Object>, CompletableFuture<T>> call) {
         // The call can outlive its request, so these bytes are not part of the request's share.
         AtomicLong heldBytes = new AtomicLong();
+        AtomicLong exemptBytes = new AtomicLong();
         return call.apply(answer -> {
                     long byteCount = estimateBytes(answer)
                             + (answer instanceof AppendResult ? (long) includedKeyCount * INCLUDED_READ_BYTES : 0);
-                    if (byteCount <= uncountedBytes) {
+                    if (exemptBytes.addAndGet(byteCount) <= uncountedBytes) {
                         return true;
                     }
+                    exemptBytes.addAndGet(-byteCount);
                     if (budget.addBytes(byteCount) > budget.getResponseLimitBytes()) {
                         budget.addBytes(-byteCount);
                         return false;

@@ -3,10 +3,10 @@ package com.nivaro.velocity.server.security;
 import com.nivaro.velocity.client.admin.SecurityProblems;
 import com.nivaro.velocity.protocol.codec.Hashes;
 import com.nivaro.velocity.server.config.ConfigException;
+import com.nivaro.velocity.server.config.TextFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -127,7 +127,7 @@ final class CredentialStore {
 
     private String readFile() {
         try {
-            return Files.readString(file);
+            return TextFiles.readText(file);
         } catch (IOException exception) {
             throw new ConfigException(
                     "cannot read credentials_file=%s (%s)"

@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.client.AppendResult;
+import com.nivaro.velocity.client.ReadResult;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -13,6 +14,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -116,6 +118,26 @@ class BatchTest {
         assertThat(budget.addBytes(0)).isBetween(1_500L, 1_600L);
         call.complete("answer");
         assertThat(budget.addBytes(0)).isZero();
+    }
+
+    @Test
+    void exemptsOnlyTheFirstBytesOfAllPartialAnswersOfACall() {
+        BufferBudget budget = new BufferBudget(1 << 20, Duration.ZERO);
+        var _ = new ResultCharge(budget).chargePartialAnswers(16_384, 20, admission -> {
+            IntStream.range(0, 20)
+                    .forEach(_ -> assertThat(admission.test("x".repeat(15_000))).isTrue());
+            return new CompletableFuture<>();
+        });
+        assertThat(budget.addBytes(0)).isBetween(19 * 15_000L, 20 * 15_000L);
+    }
+
+    @Test
+    void chargesTheMapEntriesOfSources() {
+        Map<Integer, Long> sources = new TreeMap<>();
+        IntStream.range(0, 1_000).forEach(partition -> sources.put(partition, 1_000L));
+        // Without compressed references, an entry takes 56 bytes and its offset at least 16.
+        assertThat(ResultCharge.estimateBytes(new ReadResult(null, sources, 0, null, false, 0, 1, null)))
+                .isGreaterThanOrEqualTo(72L * sources.size());
     }
 
     @Test

@@ -1,0 +1,9 @@
+# Small decisions took several times the memory budget
+
+- **Found** by an independent test of the memory bounds: a schema with 3,000 state defaults took 6 GB with a budget of 1 GiB.
+- **Cause.** An outcome holds the key's whole state, with its defaults, and is stored twice. Admission weighed only the request, and an admitted decision was logged whatever had happened to memory since.
+- **Fix.** The defaults of state, mutable fields and parameters count in the shard's `RecordBudget`, which bounds the outcomes between lookup and commit. Stored values already did.
+  Just before it logs a decision or a guarded append, the owner refuses it with `overloaded` if the reserve of memory or disk is used up, or checkpoints are behind.
+- **Test.** Both cases of `LargeOutcomesTest` failed before the fix.
+- **Elsewhere.** A plain append stores no defaults, and its deltas are part of its weight.
+- **Cost.** Two checks per decision. No log entry changes.
