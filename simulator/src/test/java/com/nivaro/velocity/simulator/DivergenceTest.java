@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.engine.host.EngineOptions;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
+import com.nivaro.velocity.simulator.cluster.ClusterSettings;
 import com.nivaro.velocity.simulator.cluster.SimulatedNode;
 import com.nivaro.velocity.simulator.history.Operation.Bounds;
 import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
@@ -168,6 +169,48 @@ class DivergenceTest {
             scenario.runForMillis(DETECTION_MILLIS);
 
             assertDisputed(scenario, 1, 2, 3);
+        }
+    }
+
+    /** Node 6 replaces node 3, a copy of node 1. As a learner it agrees with those two, while node 2 is down. */
+    @Test
+    void letsNoFormerLearnerOutvoteAReplicaThatHasNeverConfirmedItsCopy() {
+        Scenario scenario = new Scenario(ClusterSettings.DEFAULTS.withNodeCounts(3, 6), cluster -> {
+            if (featureLevel == FeatureRange.FIRST_LEVEL) {
+                cluster.getFeatureActivation().disableActivation();
+            }
+        });
+        try (var _ = scenario.simulation) {
+            scenario.cluster.getFeatureActivation().activateSecondLevel();
+            appendAcrossTwoDigestCommands(scenario);
+            scenario.cluster.listHolders(0).forEach(SimulatedNode::requestCheckpoints);
+            scenario.runForMillis(500);
+            scenario.cluster.listHolders(0).forEach(SimulatedNode::kill);
+            scenario.cluster.getNode(3).getDisk().wipe();
+            scenario.cluster.listHolders(0).forEach(SimulatedNode::start);
+            scenario.runForMillis(3_000);
+            scenario.cluster.getNode(2).kill();
+
+            // Node 6 stays a learner while node 3 does not know of the move, and then while the owner does not hear it.
+            scenario.cluster.getMetadata().setReachable(3, false);
+            scenario.cluster.getMetadata().moveReplica(0, 6);
+            scenario.runForMillis(1_000);
+            scenario.network.cutLink(6, 1);
+            scenario.runForMillis(1_000);
+            scenario.cluster.getMetadata().setReachable(3, true);
+            List.of(1, 3, 6).forEach(nodeId -> scenario.cluster.getDivergences().injectRecordDivergence(nodeId, 0));
+            appendAcrossTwoDigestCommands(scenario);
+            appendAcrossTwoDigestCommands(scenario);
+            assertThat(scenario.cluster.getNode(6).getReplicaStatuses())
+                    .singleElement()
+                    .matches(replica -> replica.role().equals("learner"));
+            scenario.network.healLink(6, 1);
+            scenario.simulation.waitUntil(
+                    "the move is complete",
+                    () -> scenario.cluster.getMetadata().listMovingPartitions().isEmpty());
+
+            restartNodes(scenario, 2);
+            assertDisputed(scenario, 1, 2, 6);
         }
     }
 

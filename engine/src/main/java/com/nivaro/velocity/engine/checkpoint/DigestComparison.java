@@ -245,7 +245,12 @@ public final class DigestComparison {
         isContradicted = votes.stream().anyMatch(vote -> !vote.sample().equals(ownSample));
         isIntervalConfirmed |= votes.stream()
                 .anyMatch(vote -> !vote.isCopy() && Objects.equals(vote.recordHash(), digest.getSampleRecordHash()));
-        if ((!isContradicted && votes.size() >= 2) || (!isCopy && independentSamples.contains(ownSample))) {
+        // During a move there are three other voters, of which two can be a source and its copy.
+        long otherVoterCount = raft.getVoterIds().stream()
+                .filter(nodeId -> nodeId != context.config().nodeId())
+                .count();
+        boolean hasEnoughVotes = independentSamples.size() >= 2 || votes.size() >= Math.max(2, otherVoterCount);
+        if ((!isContradicted && hasEnoughVotes) || (!isCopy && independentSamples.contains(ownSample))) {
             isCopy &= !isSampleComplete;
             isIntervalConfirmed = true;
             hasUnconfirmedInterval = false;
