@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -40,6 +41,15 @@ record CopyEvidence(FileIdentity directoryIdentity, boolean isLastSegmentCopied)
 
     private static boolean isCopied(Path file) throws IOException {
         BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
-        return attributes.creationTime().compareTo(attributes.lastModifiedTime()) > 0;
+        return showsCopy(attributes.creationTime(), attributes.lastModifiedTime(), (FileTime)
+                Files.getAttribute(file, "unix:ctime"));
+    }
+
+    /**
+     * A write after a backward step of the wall clock also precedes {@code creationTime}. It sets {@code changeTime}
+     * to the same instant, whereas a copy leaves the time at which it has set {@code modificationTime}.
+     */
+    static boolean showsCopy(FileTime creationTime, FileTime modificationTime, FileTime changeTime) {
+        return creationTime.compareTo(modificationTime) > 0 && !changeTime.equals(modificationTime);
     }
 }

@@ -60,6 +60,22 @@ class CopyEvidenceTest {
         }
     }
 
+    @Test
+    void reportsNoCopyIfTheWallClockSteppedBackBeforeTheLastWrite() throws IOException {
+        try (WalFixture fixture = new WalFixture(root)) {
+            fixture.restart();
+            fixture.verifyAll();
+            stopLog(fixture);
+            Path segment = fixture.findSegmentPath(1);
+            FileTime modificationTime = Files.getLastModifiedTime(segment);
+            // No call sets a creation time, so the test supplies that of a clock which was an hour ahead.
+            FileTime creationTime = FileTime.from(modificationTime.toInstant().plusSeconds(3_600));
+            FileTime changeTime = (FileTime) Files.getAttribute(segment, "unix:ctime");
+            assertThat(CopyEvidence.showsCopy(creationTime, modificationTime, changeTime))
+                    .isFalse();
+        }
+    }
+
     private static void stopLog(WalFixture fixture) throws IOException {
         fixture.close();
     }
