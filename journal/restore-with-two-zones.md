@@ -15,7 +15,7 @@ acknowledged writes. The choice of the id was a sequence of observations, and no
 1. The eligible node draws a new id, and asks every waiting node for its lock. It stores the map only with the locks of a majority, and otherwise releases them.
 2. A node that granted the lock for that id was running before the id existed. It has therefore never served under it, and writes a marker that vouches for its disk.
 3. Any other node is verified as before, and counts as lost once one of its partitions has served. Two such nodes in different zones could leave a partition
-   with two lost disks. The winner therefore waits up to 10 s for all nodes of two zones, and otherwise uses an id that no lock names.
+   with two lost disks. The winner therefore waits up to 10 s for all nodes of two zones, and otherwise uses an id that no lock names. It [now always waits](restore-beside-an-outdated-map.md) for them.
 
 Locks are in memory. A second winner would need granting nodes to restart between their grant and their fetch of the map, with every node that has the map unreachable.
 

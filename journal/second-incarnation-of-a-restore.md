@@ -21,7 +21,9 @@ Refusing the `cluster_id` in `restore` would also refuse a node that is restored
 
 **Cost.** A repeated restore under the same `cluster_id`, without a reboot, waits for all nodes. A new `cluster_id` avoids that.
 
-**What cannot be detected.** If the machine of node 2 has also rebooted, nodes 2 and 3 are bit for bit in the state of a first start without node 1, in which they must serve.
-This is the case of [two old disks](two-old-disks.md#what-cannot-be-detected).
+**After a reboot.** If the machine of node 2 had also rebooted, nodes 2 and 3 were bit for bit in the state of a first start without node 1, in which they must serve. That was listed as undetectable,
+but the two states were equal only because `restore` left nothing in memory. It now creates a second marker in tmpfs, which the node's first start deletes. A restored node without it
+needs every configured node. `IncarnationTest.foundsNoSecondIncarnationWithAnOldDiskAfterAReboot` failed before. The cost is that wait after a reboot between `restore` and the first start,
+and if the two run as different users or in containers that do not share `/dev/shm`. An operator who runs `restore` again after the reboot starts a new restore, which reports its lost interval.
 
 **Elsewhere.** `cluster init` already needs every node, and refuses any marker.

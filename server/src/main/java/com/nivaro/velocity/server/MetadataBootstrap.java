@@ -60,7 +60,8 @@ final class MetadataBootstrap {
 
     /** {@code localServer} is the address at which the HTTP gateway reaches this node. */
     MetadataBootstrap(
-            NodeConfig config, DataDirectory directory, byte[] fingerprint, @Nullable NodeTls tls, String localServer) {
+            NodeConfig config, DataDirectory directory, byte[] fingerprint, @Nullable NodeTls tls, String localServer)
+            throws IOException {
         this.config = config;
         this.tls = tls;
         this.localServer = localServer;

@@ -10,6 +10,7 @@ import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.config.NodeEnvironment;
 import com.nivaro.velocity.server.config.NodeIdentity;
 import com.nivaro.velocity.server.creation.FounderDisk;
+import com.nivaro.velocity.server.creation.RestoreMarker;
 import com.nivaro.velocity.storage.wal.MarkerFile;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -244,6 +245,7 @@ public final class InProcessCluster implements AutoCloseable {
 
     public void deleteMarker(int nodeId) throws IOException {
         Files.deleteIfExists(MarkerFile.getPath(clusterId, nodeId));
+        new RestoreMarker(clusterId, nodeId).deleteFile();
     }
 
     /** Deletes a file tree inside a stopped node's data directory; the empty string names all of it. */

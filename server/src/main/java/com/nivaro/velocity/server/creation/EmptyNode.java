@@ -38,15 +38,17 @@ public final class EmptyNode implements ConnectionRouter {
     private final BlockingQueue<IncomingConnection> initializationRequests =
             new ArrayBlockingQueue<>(MAX_QUEUED_REQUESTS);
     private final boolean isRestored;
+    private final boolean hasRestoreMarker;
     private boolean knowsCluster;
     private @Nullable MetadataSnapshot snapshot;
 
-    public EmptyNode(FounderDisk disk, NodeCalls calls) {
+    public EmptyNode(FounderDisk disk, NodeCalls calls) throws IOException {
         this.disk = disk;
         this.calls = calls;
         config = disk.config();
         knowsCluster = disk.hasData();
         isRestored = new RestoredMap(config).hasProposal();
+        hasRestoreMarker = new RestoreMarker(config).isValid();
     }
 
     /** Returns the durable first map, once there is one. */
@@ -77,8 +79,13 @@ public final class EmptyNode implements ConnectionRouter {
                             + " node has started. To start with a majority, restore the nodes under a new cluster_id")
                     .formatted(config.nodeId());
         }
+        if (isRestored && !hasRestoreMarker) {
+            return ("node %s was restored before a reboot, or with another user or /dev/shm, so its disk may be an old copy, and it waits until"
+                            + " every configured node has started. To start with two zones, restore the nodes under a new cluster_id")
+                    .formatted(config.nodeId());
+        }
         if (isRestored) {
-            return "node %s was restored from a backup, and waits until a majority of the configured nodes has started"
+            return "node %s was restored from a backup, and waits until a majority of the configured nodes has started, with all nodes of two zones restored"
                     .formatted(config.nodeId());
         }
         if (!knowsCluster && disk.hasMarker()) {
@@ -176,7 +183,7 @@ public final class EmptyNode implements ConnectionRouter {
         if (!isRestored) {
             return RestoreAnswer.NOT_RESTORED;
         }
-        return disk.hasMarker() ? RestoreAnswer.RESTORED_AGAIN : RestoreAnswer.RESTORED;
+        return disk.hasMarker() || !hasRestoreMarker ? RestoreAnswer.RESTORED_AGAIN : RestoreAnswer.RESTORED;
     }
 
     /** Returns whether the node has run, and its disk is empty or old although no restore has replaced it. */

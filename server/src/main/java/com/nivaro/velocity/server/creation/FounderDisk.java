@@ -19,7 +19,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,10 +67,11 @@ public record FounderDisk(NodeConfig config, DataDirectory directory) {
         boolean isRestored = new RestoredMap(config).hasProposal();
         if (isPrepared()) {
             initializeLog(state.layout());
-        } else if (isRestored && !isNewIncarnation && hasServed(state)) {
-            // The backup lacks what this node has acknowledged since, and a replica without a log counts as lost.
+        } else if (isRestored && !isNewIncarnation) {
+            // An earlier disk may have acknowledged writes, which an outdated map does not show.
+            // A replica without a log counts as lost.
             LOGGER.warn(
-                    "node {} was restored into cluster {}, in which its partitions have already served; its disk counts as lost",
+                    "node {} was restored into cluster {}, which has started without it; its disk counts as lost",
                     config.nodeId(),
                     state.layout().getClusterId());
             Directories.deleteRecursively(directory.getLogDirectory());
@@ -90,14 +90,8 @@ public record FounderDisk(NodeConfig config, DataDirectory directory) {
     public void finishFounding() throws IOException {
         Files.deleteIfExists(getFounderFile());
         new RestoredMap(config).deleteProposal();
+        new RestoreMarker(config).deleteFile();
         syncDirectory();
-    }
-
-    /** A group that has served may have done so with an earlier disk of this node. */
-    private boolean hasServed(MetadataState state) {
-        return !Set.copyOf(state.serviceHistory().unservedPartitions()).containsAll(config.getPartitions())
-                || (state.version() > 1
-                        && config.layout().hasReplica(ClusterLayout.METADATA_PARTITION, config.nodeId()));
     }
 
     private void initializeLog(ClusterLayout layout) throws IOException {

@@ -35,7 +35,7 @@ public record FoundingStep(Kind kind, long incarnation) {
         RESTORED(1),
         /** Another node holds the lock, or this one has a map, or has run and has not been restored since. */
         REFUSED(2),
-        /** Restored after it has run under the same configured cluster id. */
+        /** Restored, and it has or may have run under the same configured cluster id. */
         RESTORED_AGAIN(3);
 
         final long code;

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * that of the lowest restored node among a waiting majority, once it holds a majority of their locks. See {@code journal/lineage.md}.
  */
 public final class RestoredMap {
-    /** How long a node with a lower id, or any node of a second zone, may be missing before it is passed over. */
+    /** How long a node with a lower id may be missing before it is passed over. */
     private static final Duration ABSENCE_TIMEOUT = Duration.ofSeconds(10);
 
     private final NodeConfig config;
@@ -70,27 +70,29 @@ public final class RestoredMap {
         attemptId = clusterId.getMostSignificantBits();
         Map<NodeAddress, RestoreAnswer> grants = sendStep(Kind.LOCK, stepSender);
         grants.values().removeIf(answer -> answer == RestoreAnswer.REFUSED);
-        if (!isMajority(grants) || mayHaveIncarnation(grants)) {
+        if (!canFoundIncarnation(grants)) {
             return null;
         }
-        // The id of the attempt verifies the nodes that granted it. All others count as lost once their partitions
-        // have served, so they must be in one zone.
-        return Incarnations.assignId(proposal.state(), coversTwoZones(grants) ? clusterId : UUID.randomUUID());
+        return Incarnations.assignId(proposal.state(), clusterId);
+    }
+
+    /** The id of an attempt verifies the nodes that granted it. All others count as lost, so they must be in one zone. */
+    private boolean canFoundIncarnation(Map<NodeAddress, RestoreAnswer> answers) {
+        return isMajority(answers) && coversTwoZones(answers) && !mayHaveIncarnation(answers);
     }
 
     private boolean isEligible(Map<NodeAddress, RestoreAnswer> answers) {
         List<NodeAddress> lowerNodes = config.layout().getNodes().stream()
                 .filter(node -> node.id() < config.nodeId())
                 .toList();
-        if (!isMajority(answers)
-                || mayHaveIncarnation(answers)
+        if (!canFoundIncarnation(answers)
                 || lowerNodes.stream()
                         .anyMatch(node ->
                                 answers.getOrDefault(node, RestoreAnswer.NOT_RESTORED) != RestoreAnswer.NOT_RESTORED)) {
             eligibleSinceNanos = MonotonicClock.nanoTime();
             return false;
         }
-        return (answers.keySet().containsAll(lowerNodes) && coversTwoZones(answers))
+        return answers.keySet().containsAll(lowerNodes)
                 || MonotonicClock.nanoTime() - eligibleSinceNanos > ABSENCE_TIMEOUT.toNanos();
     }
 

@@ -18,6 +18,7 @@ import com.nivaro.velocity.server.config.ConfigException;
 import com.nivaro.velocity.server.config.DataDirectory;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.config.NodeIdentity;
+import com.nivaro.velocity.server.creation.RestoreMarker;
 import com.nivaro.velocity.server.creation.RestoredMap;
 import com.nivaro.velocity.server.metadata.MetadataSnapshot;
 import com.nivaro.velocity.server.storage.MetadataFile;
@@ -261,6 +262,9 @@ public final class NodeRestore {
             MarkerFile.clearContent(marker);
         } else {
             Files.deleteIfExists(marker);
+            if (new RestoredMap(config).hasProposal()) {
+                new RestoreMarker(config).createFile();
+            }
         }
     }
 }

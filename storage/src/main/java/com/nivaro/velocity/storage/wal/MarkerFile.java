@@ -67,6 +67,11 @@ public final class MarkerFile {
         partitions.forEach(partition -> marker.setVerified(partition, true));
     }
 
+    /** Returns whether the marker of a log that is not open exists and vouches for {@code partition}. */
+    public static boolean hasVerifiedPartition(Path path, int partition) throws IOException {
+        return Files.isWritable(path) && open(path).isVerified(partition);
+    }
+
     /** Truncates an existing marker. It then shows that the node has run, and vouches for no disk. */
     public static void clearContent(Path path) throws IOException {
         if (Files.exists(path)) {
