@@ -38,6 +38,4 @@ a lookup of an unknown idempotency key reads every partition.
 
 ## What remains
 
-A key whose binding was lost can take effect once more with a primary key of another partition. A retry of the same request replays its kept outcome. `IncarnationTest` shows both, the first as expected to fail.
-The binding's partition cannot know which keys it has lost, so it would have to ask every partition about every new key, for ever. One unavailable partition would then stop all decisions.
-That was not built: the binding is part of the data that the operator gave up, like a lost outcome.
+A key whose binding was lost could take effect once more. [That has its own entry](lost-bindings.md).

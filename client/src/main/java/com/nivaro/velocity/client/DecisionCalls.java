@@ -43,7 +43,7 @@ final class DecisionCalls {
      * @param keyPartition that of the primary key to which an idempotency key is bound
      * @param mayFollowLoss whether accepted data loss may have taken an earlier binding of that key
      */
-    private record Binding(Optional<Integer> keyPartition, boolean mayFollowLoss) {}
+    record Binding(Optional<Integer> keyPartition, boolean mayFollowLoss) {}
 
     /** Validates the request, and then binds the spelling of its idempotency key that {@link #findStoredSpelling} chooses. */
     static CompletableFuture<DecisionResult> decide(Call call, String streamName, DecisionRequest request) {
@@ -201,7 +201,7 @@ final class DecisionCalls {
         return idempotencyKey.getBytes(StandardCharsets.UTF_8).length <= Limits.MAX_KEY_BYTES;
     }
 
-    private static CompletableFuture<Binding> findBinding(Call call, String idempotencyKey, ReadOptions options) {
+    static CompletableFuture<Binding> findBinding(Call call, String idempotencyKey, ReadOptions options) {
         ByteWriter query = new ByteWriter();
         int bindingPartition = call.cluster().writePartitionKey(query, IDEMPOTENCY_KEY_LABEL, idempotencyKey);
         Request.Decoder<Binding> decoder = (answer, partition, nodeId) -> {
@@ -233,13 +233,14 @@ final class DecisionCalls {
                         .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()))
                         .thenCompose(outcome -> outcome.isEmpty() && binding.mayFollowLoss
                                 ? searchAllPartitions(call, outcomeReader)
+                                        .thenApply(outcomes -> outcomes.stream().findFirst())
                                 : CompletableFuture.completedFuture(outcome)));
     }
 
-    /** Finds an outcome that was kept although its binding was lost. */
-    private static CompletableFuture<Optional<DecisionResult>> searchAllPartitions(
-            Call call, IntFunction<CompletableFuture<Optional<DecisionResult>>> outcomeReader) {
-        List<CompletableFuture<Optional<DecisionResult>>> answers = IntStream.range(
+    /** Finds the outcomes that were kept although their binding was lost. */
+    static <T> CompletableFuture<List<T>> searchAllPartitions(
+            Call call, IntFunction<CompletableFuture<Optional<T>>> outcomeReader) {
+        List<CompletableFuture<Optional<T>>> answers = IntStream.range(
                         0, call.cluster().getLayout().getPartitionCount())
                 .mapToObj(outcomeReader)
                 .toList();
@@ -248,7 +249,7 @@ final class DecisionCalls {
                 () -> answers.stream()
                         .map(FutureResults::getResult)
                         .flatMap(Optional::stream)
-                        .findFirst());
+                        .toList());
     }
 
     /** "No outcome" cannot carry a stale label, so it must be current. */
@@ -301,7 +302,7 @@ final class DecisionCalls {
                 cluster.getClusterId()));
     }
 
-    private static ByteReader readLengthPrefixed(ByteReader reader) {
+    static ByteReader readLengthPrefixed(ByteReader reader) {
         int length = reader.readInt();
         return new ByteReader(reader.getArray(), reader.skipBytes(length), length);
     }

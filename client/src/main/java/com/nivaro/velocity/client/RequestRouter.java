@@ -1,5 +1,6 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.client.admin.MetadataCalls;
 import com.nivaro.velocity.client.internal.call.Call;
 import com.nivaro.velocity.client.internal.call.Submitter;
 import com.nivaro.velocity.client.internal.codec.ClusterMetadata;
@@ -8,6 +9,7 @@ import com.nivaro.velocity.client.internal.codec.StreamCodec;
 import com.nivaro.velocity.client.internal.routing.PartitionRoute;
 import com.nivaro.velocity.client.internal.routing.Request;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.VelocityException;
@@ -90,7 +92,7 @@ public final class RequestRouter {
     public int findPartition(String streamName, String keyName, String keyValue) {
         ClusterMetadata cluster = submitter.getMetadata();
         if (cluster == null) {
-            throw new VelocityException(ErrorCode.NO_QUORUM, "the node has not loaded the schema yet");
+            throw createMissingSchemaError();
         }
         StreamCodec stream = cluster.getStream(streamName);
         ByteWriter encodedKey = new ByteWriter();
@@ -128,6 +130,28 @@ public final class RequestRouter {
                                 NodeAddress.NO_NODE,
                                 deadlineNanos)
                         : CompletableFuture.completedFuture(null));
+    }
+
+    /**
+     * Fails with {@link ErrorCode#IDENTITY_CONFLICT} if accepted data loss has taken the binding of the idempotency key in
+     * the routed decision {@code body}, and kept its outcome for another stream or primary key. It binds nothing.
+     */
+    public CompletableFuture<?> checkKeptOutcomes(byte[] body, long schemaVersion, long deadlineNanos) {
+        return KeptOutcomeCheck.checkDecision(new Call(submitter, getMetadata(schemaVersion), deadlineNanos), body);
+    }
+
+    /** Returns the metadata, once a majority of its group has confirmed a replica as current. */
+    public CompletableFuture<MetadataState> readConfirmedMetadata(long deadlineNanos) {
+        if (submitter.getMetadata() == null) {
+            return CompletableFuture.failedFuture(createMissingSchemaError());
+        }
+        return submitter
+                .confirmSchema(deadlineNanos)
+                .thenCompose(cluster -> MetadataCalls.readMetadata(new Call(submitter, cluster, deadlineNanos)));
+    }
+
+    private static VelocityException createMissingSchemaError() {
+        return new VelocityException(ErrorCode.NO_QUORUM, "the node has not loaded the schema yet");
     }
 
     private ClusterMetadata getMetadata(long schemaVersion) {

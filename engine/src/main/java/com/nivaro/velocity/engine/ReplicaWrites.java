@@ -11,6 +11,7 @@ import com.nivaro.velocity.engine.write.HorizonLag;
 import com.nivaro.velocity.engine.write.Owner;
 import com.nivaro.velocity.engine.write.WriteAdmission;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.raft.RaftReplica;
@@ -30,6 +31,11 @@ final class ReplicaWrites {
     private final ForwardedWriteReceiver forwardedWriteReceiver;
     private final HorizonLag horizonLag;
     private @Nullable Owner owner;
+
+    /** The last epoch in which this replica has asked for a confirmation of the schema. */
+    private long confirmationEpoch;
+
+    private long confirmedEpoch;
 
     ReplicaWrites(ShardContext context, int partition, RaftReplica raft, ReplicaState replicaState) {
         this.context = context;
@@ -91,7 +97,7 @@ final class ReplicaWrites {
         long deadline = forwarder.poll(nowNanos);
         horizonLag.update(
                 replicaState.getState().getTimeSteps(), replicaState.getState().getLogTime());
-        if (owner == null && raft.canPropose() && context.clock().isKnown()) {
+        if (owner == null && raft.canPropose() && context.clock().isKnown() && tryConfirmSchema()) {
             owner = new Owner(
                     context,
                     partition,
@@ -108,6 +114,21 @@ final class ReplicaWrites {
             deadline = Math.min(deadline, owner.poll(nowNanos));
         }
         return deadline;
+    }
+
+    /** A new timeline can start from a replaced schema version, and only the metadata group can rule that out. */
+    private boolean tryConfirmSchema() {
+        long epoch = raft.getEpoch();
+        if (confirmationEpoch != epoch
+                && Timelines.getOffsetGap(replicaState.getState().getEpoch(), epoch) > 0) {
+            confirmationEpoch = epoch;
+            context.host().confirmSchema(() -> confirmedEpoch = epoch);
+        }
+        return !isWaitingForSchema();
+    }
+
+    boolean isWaitingForSchema() {
+        return confirmationEpoch == raft.getEpoch() && confirmedEpoch < confirmationEpoch;
     }
 
     /** Applies a committed entry, and answers the writes in it that this replica has received. */

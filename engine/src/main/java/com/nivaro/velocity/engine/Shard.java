@@ -18,6 +18,7 @@ import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.ShardStatus;
+import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
@@ -133,6 +134,14 @@ public final class Shard implements AutoCloseable {
      */
     public void removeReplica(int partition, Runnable onClosed) {
         replicas.removeReplica(partition, onClosed);
+    }
+
+    /** Returns whether a write for {@code partition} would now go to an owner in a timeline after accepted data loss. */
+    public boolean isServingAfterLoss(int partition) {
+        Replica replica = replicas.findReplica(partition);
+        return replica != null
+                && replica.getRaft().getOwnerNodeId() != NodeAddress.NO_NODE
+                && replica.getRaft().getEpoch() >= Timelines.EPOCHS_PER_TIMELINE;
     }
 
     public List<ReplicaReport> getReplicaReports() {

@@ -83,6 +83,9 @@ final class StatusReporter {
         boolean isServing =
                 raft.getProblem().isEmpty() || raft.getProblem().startsWith(ShardStatus.MOVE_PROGRESS_PREFIX);
         String overload = raft.isOwner() ? replica.getWrites().getAdmission().findWriteOverload() : null;
+        if (replica.getWrites().isWaitingForSchema()) {
+            overload = "waiting for the metadata group to confirm the schema after accepted data loss";
+        }
         String problem = raft.isOwner() && isServing ? state.findRestoreProblem() : null;
         if (problem == null && isServing) {
             problem = context.clockSampler().findProblem(state);

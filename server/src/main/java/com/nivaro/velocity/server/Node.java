@@ -243,15 +243,16 @@ public final class Node implements AutoCloseable {
         monitor.addCounterSource(storage::addCounters);
         monitor.addCounterSource(filters::addCounters);
         if (security.getNodeCredential() != null || view.getSchema().mayHaveQuotedKeys()) {
-            // Otherwise every client has the hash keys, and none needs a lookup of quoted idempotency keys.
-            VelocityClient client = VelocityClient.builder()
-                    .servers(localServer)
-                    .zone(self.zone())
-                    .tls(tls)
-                    .credential(security.getNodeCredential())
-                    .build();
-            context.router().complete(new RequestRouter(register(client)));
+            // Otherwise no client needs a hash or a lookup of quoted keys, and only accepted data loss needs a router.
+            context.routerRequest().complete(true);
         }
+        createRouterOnRequest(
+                context,
+                VelocityClient.builder()
+                        .servers(localServer)
+                        .zone(self.zone())
+                        .tls(tls)
+                        .credential(security.getNodeCredential())::build);
         NodeMetrics metrics = new NodeMetrics(context, monitor, shards, shardMetrics);
         metrics.registerCollectors(registry);
         monitor.addCounterSource(metrics::addCounters);
@@ -306,6 +307,17 @@ public final class Node implements AutoCloseable {
 
     private static void repeatTask(ScheduledExecutorService scheduler, Runnable task, Duration interval) {
         PeriodicTask.scheduleTask(scheduler, task, Duration.ZERO, interval);
+    }
+
+    private void createRouterOnRequest(NetworkContext context, Supplier<VelocityClient> clientFactory) {
+        CompletableFuture<VelocityClient> client = context.routerRequest().thenApply(_ -> clientFactory.get());
+        client.thenApply(RequestRouter::new).thenAccept(context.router()::complete);
+        AutoCloseable clientCloser = () -> {
+            if (!context.routerRequest().cancel(false)) {
+                client.join().close();
+            }
+        };
+        register(clientCloser);
     }
 
     /** It has its own thread, because the other periodic tasks can block. */

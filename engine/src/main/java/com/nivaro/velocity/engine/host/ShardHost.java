@@ -60,6 +60,11 @@ public interface ShardHost {
     /** Tells this shard's clients about a newer schema, before any answer that uses it. */
     default void onSchemaChanged(Schema schema) {}
 
+    /** Runs {@code callback} on this shard's thread, now or later, once the shard has the schema that the metadata group has committed. */
+    default void confirmSchema(Runnable callback) {
+        callback.run();
+    }
+
     void addCounters(Map<String, Long> counters);
 
     /** Returns the start of the lost interval if the cluster was restored from a backup, and otherwise 0. */

@@ -7,7 +7,8 @@ import com.nivaro.velocity.protocol.Timelines;
 
 /**
  * Accepted data loss can take a partition back to a replaced version of the schema. Its reads then wait until it has
- * applied the version that the shard knew when the new timeline began. An ordinary schema change blocks no read.
+ * applied the start of the new timeline, which follows a confirmation of the schema, and the version that the shard
+ * knew when that timeline began. An ordinary schema change blocks no read.
  */
 final class SchemaBarrier {
     private final SchemaHolder schemas;
@@ -27,6 +28,7 @@ final class SchemaBarrier {
             Schema newer = schemas.findNewerSchema(state);
             requiredRevision = newer == null ? 0 : newer.getRevision();
         }
-        return state.getSchema().getRevision() < requiredRevision;
+        return Timelines.getOffsetGap(state.getEpoch(), epoch) > 0
+                || state.getSchema().getRevision() < requiredRevision;
     }
 }

@@ -21,9 +21,10 @@ public record NetworkContext(
         NodeSecurity security,
         PeerMonitor peerMonitor,
         @Nullable NodeTls tls,
-        CompletableFuture<RequestRouter> router) {
+        CompletableFuture<RequestRouter> router,
+        CompletableFuture<Boolean> routerRequest) {
 
-    /** The node completes {@code router} once it listens. */
+    /** The node completes {@code router} once it listens and {@code routerRequest} is complete. */
     public NetworkContext(
             NodeConfig config,
             ClusterView view,
@@ -32,7 +33,22 @@ public record NetworkContext(
             NodeSecurity security,
             PeerMonitor peerMonitor,
             @Nullable NodeTls tls) {
-        this(config, view, hello, addresses, security, peerMonitor, tls, new CompletableFuture<>());
+        this(
+                config,
+                view,
+                hello,
+                addresses,
+                security,
+                peerMonitor,
+                tls,
+                new CompletableFuture<>(),
+                new CompletableFuture<>());
+    }
+
+    /** Makes the node create its router, and returns null until it has. */
+    public @Nullable RequestRouter requestRouter() {
+        routerRequest.complete(true);
+        return router.getNow(null);
     }
 
     /** Returns the cluster map that is in effect. */

@@ -199,16 +199,20 @@ final class ClientConnection extends FrameHandler implements ClientSession {
         if (!capabilities.findsQuotedKeys()
                 && clients.getSchema().mayHaveQuotedKeys()
                 && FrameType.BIND.isTypeOf(frame)) {
-            clients.getQuotedKeyChecks().receiveBinding(this, frame);
+            clients.getBindingChecks().receiveBinding(BindingChecks.Check.QUOTED_SPELLING, this, frame);
         } else {
-            dispatchRequest(frame);
+            dispatchRequest(frame, false);
         }
     }
 
     /** Executes an authorized request. */
-    void dispatchRequest(ByteReader frame) {
+    void dispatchRequest(ByteReader frame, boolean hasCheckedOutcomes) {
         if (UnroutedRequest.isUnrouted(frame)) {
             clients.getUnroutedRequests().receiveRequest(this, frame);
+        } else if (!hasCheckedOutcomes
+                && FrameType.BIND.isTypeOf(frame)
+                && clients.getBindingChecks().mayFollowLoss(frame, shard)) {
+            clients.getBindingChecks().receiveBinding(BindingChecks.Check.KEPT_OUTCOME, this, frame);
         } else {
             shard.receiveRequest(this, frame);
         }

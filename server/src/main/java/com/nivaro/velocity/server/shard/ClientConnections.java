@@ -40,7 +40,7 @@ final class ClientConnections {
 
     private final InputScheduler inputScheduler = new InputScheduler();
     private final UnroutedRequests unroutedRequests;
-    private final QuotedKeyChecks quotedKeyChecks;
+    private final BindingChecks bindingChecks;
     private ClusterLayout layout;
     private volatile Schema schema;
     private long lossCount;
@@ -53,7 +53,7 @@ final class ClientConnections {
         lossCount = Math.max(context.view().getState().getLossCount(), LossCounts.getLossCount(schema.getRevision()));
         unroutedRequests =
                 new UnroutedRequests(context, () -> createDescriptor().getWireVersion());
-        quotedKeyChecks = new QuotedKeyChecks(context, () -> createDescriptor().getWireVersion());
+        bindingChecks = new BindingChecks(context, () -> createDescriptor().getWireVersion());
     }
 
     /** Returns the handler for a client that has sent HELLO, and queues its WELCOME. */
@@ -85,8 +85,8 @@ final class ClientConnections {
         return inputScheduler;
     }
 
-    QuotedKeyChecks getQuotedKeyChecks() {
-        return quotedKeyChecks;
+    BindingChecks getBindingChecks() {
+        return bindingChecks;
     }
 
     UnroutedRequests getUnroutedRequests() {

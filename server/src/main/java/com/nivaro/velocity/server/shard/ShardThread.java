@@ -86,6 +86,7 @@ public final class ShardThread implements ShardHost {
     private final PeerBatcher batcher;
     private final MetadataThread metadata;
     private final MetadataRequests metadataRequests;
+    private final SchemaConfirmations schemaConfirmations;
     private final ByteWriter[] shardBuffers;
     private List<ShardThread> allShards = List.of();
     private @Nullable Shard shard;
@@ -126,6 +127,7 @@ public final class ShardThread implements ShardHost {
                 new PeerBatcher(config.nodeId(), shardIndex, config.shardCount(), this::executeTask, links::getBuffer);
         this.metadata = metadata;
         metadataRequests = new MetadataRequests(context.view(), metadata, this::executeTask);
+        schemaConfirmations = new SchemaConfirmations(context, this::executeTask);
         shardBuffers =
                 Stream.generate(ByteWriter::new).limit(config.shardCount()).toArray(ByteWriter[]::new);
     }
@@ -295,6 +297,14 @@ public final class ShardThread implements ShardHost {
     @Override
     public void onSchemaChanged(Schema schema) {
         clients.announceSchema(schema);
+    }
+
+    @Override
+    public void confirmSchema(Runnable callback) {
+        schemaConfirmations.addCallback(() -> {
+            getShard().updateSchema(context.view().getSchema());
+            callback.run();
+        });
     }
 
     @Override

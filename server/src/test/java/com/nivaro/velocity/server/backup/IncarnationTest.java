@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.client.ClusterStatus;
 import com.nivaro.velocity.client.DecisionResult;
 import com.nivaro.velocity.client.Lineage;
@@ -14,6 +13,7 @@ import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.protocol.VelocityException;
@@ -23,6 +23,7 @@ import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.config.NodeIdentity;
 import com.nivaro.velocity.server.creation.EmptyNode;
 import com.nivaro.velocity.server.creation.FounderDisk;
+import com.nivaro.velocity.server.creation.FoundingStep;
 import com.nivaro.velocity.server.creation.NodeCalls;
 import com.nivaro.velocity.server.creation.RestoredMap;
 import com.nivaro.velocity.server.network.peer.NodeHello;
@@ -151,7 +152,6 @@ final class IncarnationTest {
     }
 
     @Test
-    @ExpectedToFail(message = "with an old disk and no marker")
     void foundsNoSecondIncarnationWithAnOldDiskAfterAReboot() throws Exception {
         Path backups = createBackup();
         Path restored = Files.createDirectory(directory.resolve("restored"));
@@ -164,6 +164,115 @@ final class IncarnationTest {
             assertThat(canFoundIncarnation(cluster, List.of(1, 2)))
                     .as("with an old disk and no marker")
                     .isFalse();
+        }
+    }
+
+    @Test
+    void foundsAnIncarnationWithTwoWholeZonesOrAfterARebootWithAllNodes() throws Exception {
+        Path backups = createBackup();
+        Path restored = Files.createDirectory(directory.resolve("restored"));
+        try (var cluster = new InProcessCluster(
+                restored, "", new StoredBackups(backups).openBackup(null).createClusterId())) {
+            List<Integer> nodeIds = cluster.configureSixNodes();
+            restoreNodes(cluster, backups, nodeIds);
+            assertThat(canFoundIncarnation(cluster, List.of(1, 2, 3, 4))).isFalse();
+            assertThat(canFoundIncarnation(cluster, List.of(1, 2, 4, 5))).isTrue();
+
+            cluster.deleteMarker(2);
+            assertThat(canFoundIncarnation(cluster, List.of(1, 2, 4, 5))).isFalse();
+            assertThat(canFoundIncarnation(cluster, nodeIds)).isTrue();
+        }
+    }
+
+    @Test
+    void countsNodesThatAreRestoredAgainAsLostAlthoughTheOnlyMapIsOutdated() throws Exception {
+        Path backups = createBackup();
+        Path restored = Files.createDirectory(directory.resolve("restored"));
+        try (var cluster = new InProcessCluster(
+                restored, "", new StoredBackups(backups).openBackup(null).createClusterId())) {
+            cluster.disableFounding();
+            restoreNodes(cluster, backups, InProcessCluster.NODE_IDS);
+            // All nodes agree on the first map, and node 3 ends before it starts a replica.
+            MetadataState firstState = new RestoredMap(cluster.loadConfig(1)).findWinningProposal((_, _) -> 1);
+            for (int nodeId : InProcessCluster.NODE_IDS) {
+                adoptFirstState(cluster.loadConfig(nodeId), firstState);
+            }
+            startNodes(cluster, List.of(1, 2));
+            try (VelocityClient client = cluster.connectClient()) {
+                client.append(STREAM, PaymentTraffic.createCharge(1000));
+                cluster.stopAllNodes();
+                for (int nodeId : List.of(1, 2)) {
+                    cluster.deleteData(nodeId, "");
+                    cluster.deleteMarker(nodeId);
+                }
+                restoreNodes(cluster, backups, List.of(1, 2));
+                cluster.startNode(3);
+                startNodes(cluster, List.of(1, 2));
+
+                InProcessCluster.waitUntil("the partitions wait for an operator", () -> {
+                    List<ClusterStatus.Partition> partitions =
+                            client.getStatus().partitions();
+                    assertThat(partitions)
+                            .as("the partitions, which lack an acknowledged event")
+                            .allMatch(partition -> partition.ownerNodeId() == NodeAddress.NO_NODE);
+                    return partitions.stream().allMatch(IncarnationTest::reportsPossibleLoss);
+                });
+            }
+        }
+    }
+
+    private static void adoptFirstState(NodeConfig config, MetadataState state) throws IOException {
+        try (DataDirectory data = DataDirectory.open(config.dataDirectory(), NodeIdentity.fromConfig(config))) {
+            EmptyNode node = createEmptyNode(config, data);
+            node.sendStep(
+                    config.layout().getNode(config.nodeId()),
+                    new FoundingStep(
+                            FoundingStep.Kind.LOCK,
+                            state.layout().getClusterId().getMostSignificantBits()));
+            node.adoptState(state);
+        }
+    }
+
+    private static EmptyNode createEmptyNode(NodeConfig config, DataDirectory data) throws IOException {
+        return new EmptyNode(new FounderDisk(config, data), new NodeCalls(new NodeHello(config, new byte[0]), null));
+    }
+
+    private static boolean reportsPossibleLoss(ClusterStatus.Partition partition) {
+        return partition.replicas().stream()
+                .anyMatch(replica -> replica.problem().contains("acknowledged writes may be lost"));
+    }
+
+    @Test
+    void keepsTheWritesOfTwoRestoredZonesThroughACleanRebootAndAPowerLoss() throws Exception {
+        Path backups = createBackup();
+        Path restored = Files.createDirectory(directory.resolve("restored"));
+        try (var cluster = new InProcessCluster(
+                restored, "", new StoredBackups(backups).openBackup(null).createClusterId())) {
+            cluster.disableFounding();
+            restoreNodes(cluster, backups, InProcessCluster.NODE_IDS);
+            startNodes(cluster, List.of(1, 2));
+            try (VelocityClient client = cluster.connectClient()) {
+                client.acceptRestore();
+                for (int nodeId : List.of(1, 2)) {
+                    refundCharges(client, 20 * nodeId, 20 * nodeId + 20);
+                    client.markHistory();
+                    client.getSchema();
+                    cluster.stopNode(nodeId);
+                    cluster.deleteMarker(nodeId);
+                    cluster.startNode(nodeId);
+                }
+                new FeedConsumer().assertNextOutcomes(client, 0, 60);
+
+                cluster.stopAllNodes();
+                cluster.deleteMarker(1);
+                cluster.deleteMarker(2);
+                startNodes(cluster, InProcessCluster.NODE_IDS);
+                InProcessCluster.waitUntil(
+                        "the partitions wait for an operator",
+                        () -> client.getStatus().partitions().stream().allMatch(IncarnationTest::reportsPossibleLoss));
+                cluster.acceptDataLoss(client);
+                new FeedConsumer().assertNextOutcomes(client, 0, 60);
+            }
         }
     }
 
@@ -190,8 +299,7 @@ final class IncarnationTest {
                     NodeConfig config = cluster.loadConfig(node.id());
                     try (DataDirectory data =
                             DataDirectory.open(config.dataDirectory(), NodeIdentity.fromConfig(config))) {
-                        NodeCalls calls = new NodeCalls(new NodeHello(config, new byte[0]), null);
-                        return new EmptyNode(new FounderDisk(config, data), calls).sendStep(node, step);
+                        return createEmptyNode(config, data).sendStep(node, step);
                     } catch (IOException failure) {
                         throw new UncheckedIOException(failure);
                     }
@@ -247,7 +355,6 @@ final class IncarnationTest {
     }
 
     @Test
-    @ExpectedToFail(message = "the keys that took effect for a second card")
     void refusesAKeptOutcomesKeyForAnotherCardAfterItsBindingWasLost() throws Exception {
         loseOneReplicaSet((client, keptOutcomes) -> assertThat(keptOutcomes)
                 .map(IncarnationTest::parseRefundNumber)
@@ -307,9 +414,7 @@ final class IncarnationTest {
 
                 InProcessCluster.waitUntil(
                         "the replica set waits for an operator",
-                        () -> client.getStatus().partitions().stream()
-                                .flatMap(partition -> partition.replicas().stream())
-                                .anyMatch(replica -> replica.problem().contains("acknowledged writes may be lost")));
+                        () -> client.getStatus().partitions().stream().anyMatch(IncarnationTest::reportsPossibleLoss));
                 InProcessCluster.waitUntil(
                         "the client has reconnected",
                         () -> client.getStatus().nodes().stream().allMatch(ClusterStatus.Node::reachable));

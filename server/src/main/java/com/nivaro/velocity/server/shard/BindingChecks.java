@@ -2,6 +2,7 @@ package com.nivaro.velocity.server.shard;
 
 import com.nivaro.velocity.client.Futures;
 import com.nivaro.velocity.client.RequestRouter;
+import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.MonotonicClock;
@@ -19,10 +20,10 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds the {@code BIND} of a client of an earlier release until the quoted spelling of its idempotency key, which is in
- * another partition, is known not to be bound to another primary key. Confined to one shard's thread.
+ * Holds a {@code BIND} until other partitions have shown that its idempotency key is not in use for another primary
+ * key. Confined to one shard's thread.
  */
-final class QuotedKeyChecks {
+final class BindingChecks {
     private static final long MAX_PENDING_BYTES = 16 << 20;
     private static final int REQUEST_OVERHEAD_BYTES = 1024;
 
@@ -30,15 +31,34 @@ final class QuotedKeyChecks {
     private final LongSupplier announcedSchemaVersion;
     private long pendingBytes;
 
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Binding(long requestId, int partition, long deadlineNanos, byte[] body) {}
+    /** What the partition of the idempotency key cannot know. */
+    enum Check {
+        /** A binding of the quoted spelling, which a client of an earlier release does not look up. */
+        QUOTED_SPELLING,
+        /** An outcome whose binding was given up by accepted data loss. It is the last check. */
+        KEPT_OUTCOME
+    }
 
-    QuotedKeyChecks(NetworkContext context, LongSupplier announcedSchemaVersion) {
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Binding(Check check, long requestId, int partition, long deadlineNanos, byte[] body) {}
+
+    BindingChecks(NetworkContext context, LongSupplier announcedSchemaVersion) {
         this.context = context;
         this.announcedSchemaVersion = announcedSchemaVersion;
     }
 
-    void receiveBinding(ClientConnection connection, ByteReader frame) {
+    /** Returns whether the routed {@code BIND} in {@code frame}, which is not advanced, needs {@link Check#KEPT_OUTCOME}. */
+    boolean mayFollowLoss(ByteReader frame, Shard shard) {
+        ByteReader envelope = new ByteReader(frame.getArray(), frame.getOffset(), frame.getRemaining());
+        FrameType.read(envelope);
+        envelope.readVarLong();
+        // The binding of a quoted spelling is in another partition, whose timeline only the metadata shows here.
+        return shard.isServingAfterLoss(envelope.readVarInt())
+                || (context.view().getState().serviceHistory().highestTimeline() > 0
+                        && context.view().getSchema().mayHaveQuotedKeys());
+    }
+
+    void receiveBinding(Check check, ClientConnection connection, ByteReader frame) {
         FrameType.read(frame);
         long requestId = frame.readVarLong();
         int partition = frame.readVarInt();
@@ -46,7 +66,8 @@ final class QuotedKeyChecks {
         try {
             long deadlineNanos = MonotonicClock.nanoTime()
                     + connection.shortenTimeout(timeout).toNanos();
-            Binding binding = new Binding(requestId, partition, deadlineNanos, frame.readBytes(frame.getRemaining()));
+            Binding binding =
+                    new Binding(check, requestId, partition, deadlineNanos, frame.readBytes(frame.getRemaining()));
             startCheck(binding)
                     .whenCompleteAsync(
                             (_, failure) -> finishCheck(connection, binding, failure), connection.channel.eventLoop());
@@ -59,16 +80,21 @@ final class QuotedKeyChecks {
     }
 
     private CompletableFuture<?> startCheck(Binding binding) {
-        RequestRouter router = context.router().getNow(null);
+        RequestRouter router = context.requestRouter();
         if (router == null) {
             throw new VelocityException(ErrorCode.NO_QUORUM, "the node is starting");
         }
         if (pendingBytes > MAX_PENDING_BYTES) {
             throw new VelocityException(
                     ErrorCode.OVERLOADED,
-                    "too many decisions wait for a lookup by the node; a current Java client avoids that");
+                    "too many decisions wait for a lookup by the node"
+                            + (binding.check == Check.QUOTED_SPELLING ? "; a current Java client avoids that" : ""));
         }
-        return router.checkQuotedBinding(binding.body, announcedSchemaVersion.getAsLong(), binding.deadlineNanos);
+        long schemaVersion = announcedSchemaVersion.getAsLong();
+        return switch (binding.check) {
+            case QUOTED_SPELLING -> router.checkQuotedBinding(binding.body, schemaVersion, binding.deadlineNanos);
+            case KEPT_OUTCOME -> router.checkKeptOutcomes(binding.body, schemaVersion, binding.deadlineNanos);
+        };
     }
 
     private void finishCheck(ClientConnection connection, Binding binding, @Nullable Throwable failure) {
@@ -97,7 +123,8 @@ final class QuotedKeyChecks {
                     .writeVarLong(remainingMillis)
                     .writeBytes(binding.body);
             connection.dispatchRequest(
-                    new ByteReader(frame.getArray(), Integer.BYTES, frame.getSize() - Integer.BYTES));
+                    new ByteReader(frame.getArray(), Integer.BYTES, frame.getSize() - Integer.BYTES),
+                    binding.check == Check.KEPT_OUTCOME);
         }
     }
 

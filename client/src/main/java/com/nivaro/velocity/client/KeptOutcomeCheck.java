@@ -1,0 +1,91 @@
+package com.nivaro.velocity.client;
+
+import com.nivaro.velocity.client.internal.call.Call;
+import com.nivaro.velocity.client.internal.codec.ReadHeader;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.input.IdempotencyKeys;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Replaces a binding that accepted data loss may have taken by the outcomes of its idempotency key, which can be in any
+ * partition. See {@code journal/lost-bindings.md}.
+ */
+final class KeptOutcomeCheck {
+    private KeptOutcomeCheck() {}
+
+    /** The start of a decision's body. */
+    private record DecisionIdentity(int streamId, String idempotencyKey, String primaryKey) {
+        static DecisionIdentity read(ByteReader body) {
+            int streamId = body.readVarInt();
+            body.readVarInt();
+            return new DecisionIdentity(streamId, PackedText.read(body), PackedText.read(body));
+        }
+
+        boolean hasSameTarget(DecisionIdentity other) {
+            return streamId == other.streamId && primaryKey.equals(other.primaryKey);
+        }
+    }
+
+    /** See {@link RequestRouter#checkKeptOutcomes}. */
+    static CompletableFuture<?> checkDecision(Call call, byte[] body) {
+        DecisionIdentity decision = DecisionIdentity.read(new ByteReader(body));
+        return mayHaveLostBinding(call, decision.idempotencyKey)
+                .thenCompose(mayBeLost -> mayBeLost
+                        ? findOutcomes(call, decision.idempotencyKey)
+                        : CompletableFuture.completedFuture(List.of()))
+                .thenAccept(outcomes -> {
+                    if (!outcomes.isEmpty() && outcomes.stream().noneMatch(decision::hasSameTarget)) {
+                        throw new VelocityException(
+                                ErrorCode.IDENTITY_CONFLICT,
+                                "the idempotency key has an outcome for another stream or key");
+                    }
+                });
+    }
+
+    /** A binding that exists decides by itself. An earlier release may have bound the quoted spelling instead. */
+    private static CompletableFuture<Boolean> mayHaveLostBinding(Call call, String key) {
+        return DecisionCalls.findBinding(call, key, ReadOptions.DEFAULTS).thenCompose(binding -> {
+            String quotedKey = IdempotencyKeys.addQuotes(key);
+            boolean isUnbound = binding.keyPartition().isEmpty();
+            return isUnbound
+                            && !binding.mayFollowLoss()
+                            && !quotedKey.equals(key)
+                            && DecisionCalls.isWithinSizeLimit(quotedKey)
+                    ? mayHaveLostBinding(call, quotedKey)
+                    : CompletableFuture.completedFuture(isUnbound && binding.mayFollowLoss());
+        });
+    }
+
+    /** The query names no stream, so it finds the outcomes of all. */
+    private static CompletableFuture<List<DecisionIdentity>> findOutcomes(Call call, String idempotencyKey) {
+        ByteWriter query = new ByteWriter();
+        PackedText.write(query, idempotencyKey);
+        return DecisionCalls.searchAllPartitions(
+                call,
+                partition -> call.submitRead(
+                        FrameType.READ_OUTCOME,
+                        partition,
+                        false,
+                        query,
+                        ReadOptions.DEFAULTS,
+                        (answer, answerPartition, nodeId) -> readOutcomeIdentity(answer, answerPartition)));
+    }
+
+    private static Optional<DecisionIdentity> readOutcomeIdentity(ByteReader answer, int partition) {
+        ReadHeader.read(answer, partition);
+        if (!answer.readBoolean()) {
+            return Optional.empty();
+        }
+        Position.read(answer, partition);
+        answer.readVarLong();
+        return Optional.of(DecisionIdentity.read(DecisionCalls.readLengthPrefixed(answer)));
+    }
+}
