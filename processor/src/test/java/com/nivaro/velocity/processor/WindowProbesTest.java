@@ -80,6 +80,41 @@ class WindowProbesTest {
         }
     }
 
+    @Test
+    void completesNoPassWhileATableIsSkippedAfterLogTimeWasSetBack() {
+        Schema schema = Schema.parse("""
+                streams:
+                  charges:
+                    fields: {card: string, amount: int, note: string}
+                    primary_key: card
+                    aggregates: {card: {total: {function: sum, field: amount, window: lifetime}}}
+                """, "s.yaml");
+        try (var owner = new PartitionState(schema, 0, 1, 1, null);
+                var follower = new PartitionState(schema, 0, 1, 2, null);
+                var unrelated = new PartitionState(schema, 0, 1, 3, null)) {
+            List<PartitionState> replicas = List.of(owner, follower);
+            appendEvent(replicas, 5);
+            appendEvent(List.of(unrelated), 7);
+            unrelated.beginCheckpoint().windowChunks().forEach(owner::replayWindowChunk);
+            ByteWriter step = new ByteWriter().writeLong(NOW - 60_000);
+            owner.getTimeSteps().writeCommand(NOW - 60_000, step);
+            replicas.forEach(state -> state.applyEntry(1, step.toByteArray(), 0, null));
+
+            for (long time = NOW; time <= NOW + 3 * 3_600_000; time += 600_000) {
+                ByteWriter entry = new ByteWriter().writeLong(time);
+                owner.writeDigestCommand(entry);
+                replicas.forEach(state -> state.applyEntry(1, entry.toByteArray(), 0, null));
+
+                boolean isUndetected = owner.getDigest().getSampleValue()
+                        == follower.getDigest().getSampleValue();
+                assertThat(isUndetected && follower.getDigest().hasSampledAllWindows())
+                        .as("a complete pass has missed the wrong total")
+                        .isFalse();
+            }
+            assertThat(follower.getDigest().hasSampledAllWindows()).isTrue();
+        }
+    }
+
     private static void appendEvent(List<PartitionState> states, int amount) {
         appendEvent(states, amount, NOW);
     }

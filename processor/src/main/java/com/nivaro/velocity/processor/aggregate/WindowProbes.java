@@ -15,7 +15,7 @@ import java.util.function.LongSupplier;
 /**
  * Brings the window tables into the {@link StateDigest}. The layout of a table differs between replicas, so the owner
  * lists keys, the next ones of a pass over its tables, and every replica hashes its values for them. A probe is a {@code
- * var} stream, a {@code var} key index and the sized key. An empty key marks the end of a pass.
+ * var} stream, a {@code var} key index and the sized key. An empty key marks the end of a pass that has skipped no table.
  */
 public final class WindowProbes implements StateDigest.WindowAccess {
     // These bound the size of one digest command, and the time that applying it takes.
@@ -33,6 +33,7 @@ public final class WindowProbes implements StateDigest.WindowAccess {
     private int probedIndex;
     private int verifiedIndex;
     private int remainingValueCount;
+    private boolean hasSkippedTable;
 
     /** The epoch of the last applied end of a pass, or -1. Each owner has a cursor of its own. */
     private long passEndEpoch = -1;
@@ -61,12 +62,18 @@ public final class WindowProbes implements StateDigest.WindowAccess {
                 remainingValueCount -= keyWindows.getColumns().getColumns().size();
                 return remainingValueCount > 0 && command.getSize() < endSize;
             };
-            if (isComparable(store) && !store.visitKeys(cursor, MAX_RECORD_COUNT, visitor)) {
+            if (!isComparable(store)) {
+                hasSkippedTable = true;
+                cursor.resetPosition();
+            } else if (!store.visitKeys(cursor, MAX_RECORD_COUNT, visitor)) {
                 return;
             }
             probedIndex = (probedIndex + 1) % allWindows.size();
             if (probedIndex == 0) {
-                command.writeVarLong(0).writeVarLong(0).writeVarLong(0);
+                if (!hasSkippedTable) {
+                    command.writeVarLong(0).writeVarLong(0).writeVarLong(0);
+                }
+                hasSkippedTable = false;
             }
         }
     }

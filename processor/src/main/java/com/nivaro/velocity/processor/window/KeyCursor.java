@@ -40,9 +40,14 @@ public final class KeyCursor {
         if (tableIndex < tables.size()) {
             return false;
         }
+        resetPosition();
+        return true;
+    }
+
+    /** Makes the next visit start a new pass. */
+    public void resetPosition() {
         tableIndex = 0;
         id = RecordPool.NO_ID;
-        return true;
     }
 
     private ByteWriter loadKey(WindowStore store, long record) {
