@@ -34,8 +34,11 @@ final class PartitionIndex {
     private long checkpointIndex;
     private long peerNeededIndex;
 
-    /** See {@code RecoveredLog#detachedEnd}. That log pins all segments until an entry or a checkpoint replaces it. */
+    /** See {@code RecoveredLog#detachedEnd}. It is set until an entry or a checkpoint replaces that log. */
     private @Nullable LogPosition detachedEnd;
+
+    /** The detached log pins the segments up to this one. */
+    private int lastDetachedSegment;
 
     PartitionIndex(int partition, long checkpointIndex) {
         this.partition = partition;
@@ -117,8 +120,27 @@ final class PartitionIndex {
         return findSegment(peerNeededIndex);
     }
 
+    /** Returns whether recovery needs an entry of that segment. */
+    synchronized boolean needsSegment(int segmentNumber) {
+        if (detachedEnd != null) {
+            return segmentNumber <= lastDetachedSegment;
+        }
+        long lowIndex = checkpointIndex + 1;
+        long highIndex = epochs.getLastIndex();
+        while (lowIndex < highIndex) {
+            long middleIndex = (lowIndex + highIndex) >>> 1;
+            if (findSegment(middleIndex) < segmentNumber) {
+                lowIndex = middleIndex + 1;
+            } else {
+                highIndex = middleIndex;
+            }
+        }
+        return findSegment(lowIndex) == segmentNumber;
+    }
+
+    /** Forgets the entries of those segments that the checkpoint covers. */
     synchronized void dropSegmentsBefore(int segmentNumber) {
-        while (findSegment(firstIndex) < segmentNumber) {
+        while (firstIndex <= checkpointIndex && findSegment(firstIndex) < segmentNumber) {
             firstIndex++;
         }
     }
@@ -139,8 +161,11 @@ final class PartitionIndex {
         lost = isLost;
     }
 
-    synchronized void setDetachedEnd(LogPosition end) {
+    /** Empties the log. {@code lastSegmentNumber} is the newest segment that has an entry of the detached one. */
+    synchronized void setDetachedEnd(LogPosition end, int lastSegmentNumber) {
+        moveEnd(0, 0);
         detachedEnd = end;
+        lastDetachedSegment = lastSegmentNumber;
     }
 
     private int findSegment(long fromIndex) {

@@ -165,16 +165,21 @@ final class SegmentManager {
 
     private void releaseSegments() throws IOException {
         // Read first: an entry that the indexes do not have yet is in this segment or a later one.
-        int requiredNumber = liveSegments.lastKey();
+        int currentNumber = liveSegments.lastKey();
+        int requiredNumber = currentNumber;
         int peerNeededNumber = requiredNumber;
         for (PartitionIndex index : indexes) {
             requiredNumber = Math.min(requiredNumber, index.findUncheckpointedSegment());
             peerNeededNumber = Math.min(peerNeededNumber, index.findPeerNeededSegment());
         }
         long liveBytes = getBytesFrom(0);
-        for (Segment segment : liveSegments.headMap(requiredNumber).values()) {
-            if (segment.number() >= peerNeededNumber && liveBytes <= sizeLimitBytes) {
+        for (Segment segment : liveSegments.headMap(currentNumber).values()) {
+            if (segment.number() >= Math.min(requiredNumber, peerNeededNumber) && liveBytes <= sizeLimitBytes) {
                 break;
+            }
+            // A partition that cannot take a checkpoint must not pin the later segments of the others.
+            if (indexes.stream().anyMatch(index -> index.needsSegment(segment.number()))) {
+                continue;
             }
             indexes.forEach(index -> index.dropSegmentsBefore(segment.number() + 1));
             pool.recycleSegment(segment);

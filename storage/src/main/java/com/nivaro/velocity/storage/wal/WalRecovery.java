@@ -12,9 +12,11 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
@@ -39,6 +41,7 @@ final class WalRecovery {
         final RecoveredEntries entries;
         boolean hasGap;
         boolean retainsDetachedLog;
+        int lastEntrySegment;
 
         /** The end of the log according to its last record, even after a gap. */
         LogPosition end = LogPosition.START;
@@ -111,7 +114,7 @@ final class WalRecovery {
 
     boolean hasEntries(int partition) {
         PartitionScan scan = scans.get(partition);
-        return scan != null && !scan.entries.getEntries().isEmpty();
+        return scan != null && !scan.hasGap && !scan.entries.getEntries().isEmpty();
     }
 
     void retainDetachedLog(int partition) {
@@ -142,7 +145,9 @@ final class WalRecovery {
             }
             boolean isDetached = scan.hasGap && scan.retainsDetachedLog;
             if (isDetached) {
-                scan.index.setDetachedEnd(scan.end);
+                // Entries before the gap are older than the checkpoint that was set aside.
+                scan.entries.truncateAfter(0);
+                scan.index.setDetachedEnd(scan.end, scan.lastEntrySegment);
             }
             Condition condition;
             if (allLost || scan.hasGap) {
@@ -200,6 +205,7 @@ final class WalRecovery {
         if (WalRecord.computeChecksum(body, 0, header.bodyBytes()) != header.bodyChecksum()) {
             return 0;
         }
+        Set<Integer> removedPartitions = new HashSet<>(offset == 0 ? scans.keySet() : Set.of());
         while (body.hasRemaining()) {
             int recordOffset = (int) offset + GroupHeader.BYTES + body.position();
             WalRecord record = WalRecord.read(body);
@@ -207,9 +213,18 @@ final class WalRecovery {
                 return 0;
             }
             applyRecord(record, segment.number(), recordOffset);
+            removedPartitions.remove(record.partition());
         }
+        // A preamble lists every partition, so it also stands for the removals in recycled segments.
+        removedPartitions.forEach(this::discardScan);
         lastGroup = header;
         return DirectFiles.roundUpToBlock(GroupHeader.BYTES + header.bodyBytes());
+    }
+
+    private void discardScan(int partition) {
+        PartitionScan scan = Objects.requireNonNull(scans.get(partition));
+        scan.entries.truncateAfter(0);
+        scans.put(partition, new PartitionScan(partition, scan.checkpoint, remainingBytes));
     }
 
     private void applyRecord(WalRecord record, int segmentNumber, int offset) {
@@ -218,14 +233,16 @@ final class WalRecovery {
             return;
         }
         if (record.type() == WalRecord.REMOVAL) {
-            scan.entries.truncateAfter(0);
-            scans.put(record.partition(), new PartitionScan(record.partition(), scan.checkpoint, remainingBytes));
+            discardScan(record.partition());
             return;
         }
         boolean applied = scan.index.applyRecord(record, segmentNumber, offset);
         boolean isEntry = record.type() == WalRecord.ENTRY;
         if (!isEntry && record.type() != WalRecord.END_POSITION) {
             return;
+        }
+        if (isEntry) {
+            scan.lastEntrySegment = segmentNumber;
         }
         scan.hasGap = !applied;
         scan.end = new LogPosition(record.index(), record.epoch());

@@ -37,7 +37,7 @@ public final class WalScan {
         recovery.retainDetachedLog(partition);
     }
 
-    /** Returns whether the log has an entry that follows the checkpoint of {@code partition}. */
+    /** Returns whether the log has entries that lead from the checkpoint of {@code partition} to its end. */
     public boolean hasEntries(int partition) {
         return recovery.hasEntries(partition);
     }

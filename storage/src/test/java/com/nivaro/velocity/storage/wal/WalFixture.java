@@ -34,6 +34,7 @@ final class WalFixture implements AutoCloseable {
     final Path directory;
     final Path markerPath;
     final Map<Integer, LogPosition> checkpoints = new HashMap<>(Map.of(0, LogPosition.START, 1, LogPosition.START));
+    final List<Integer> detachedPartitions = new ArrayList<>();
     final List<Throwable> failures = new CopyOnWriteArrayList<>();
     final List<LogStorage> logs = new ArrayList<>();
     final List<RecoveredLog> recovered = new ArrayList<>();
@@ -86,10 +87,10 @@ final class WalFixture implements AutoCloseable {
 
     void restart() throws IOException {
         close();
-        log = WriteAheadLog.open(
-                new WalOptions(directory, markerPath, SEGMENT_BYTES, sizeLimitBytes),
-                checkpoints,
-                (thread, failure) -> failures.add(failure));
+        WalScan scan = WalScan.scanDirectory(
+                new WalOptions(directory, markerPath, SEGMENT_BYTES, sizeLimitBytes), checkpoints);
+        detachedPartitions.forEach(scan::retainDetachedLog);
+        log = WriteAheadLog.open(scan, (thread, failure) -> failures.add(failure));
         shard = log.openShard(Runnable::run, () -> {});
         logs.clear();
         recovered.clear();
