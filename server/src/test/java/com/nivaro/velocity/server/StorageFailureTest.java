@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server;
 
+import java.nio.file.FileAlreadyExistsException;
 import static com.nivaro.velocity.server.InProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -77,6 +78,31 @@ final class StorageFailureTest {
     }
 
     @Test
+    void clearsTheDamageAfterATransientDeviceErrorOnAllReplicas() throws IOException {
+        try (InProcessCluster cluster = new InProcessCluster(directory, "scrub_interval: 1s")) {
+            cluster.startAllNodes();
+            try (VelocityClient client = cluster.connectClient()) {
+                IntStream.range(0, 50).forEach(number -> client.append(STREAM, createEvent(number)));
+                client.checkpoint();
+                for (int nodeId : InProcessCluster.NODE_IDS) {
+                    Path manifest = getStateDirectory(nodeId).resolve("partition-0/manifest");
+                    Files.move(manifest, directory.resolve("manifest-" + nodeId));
+                    // Reading a directory fails with EISDIR, which has the same kind as EIO.
+                    Files.createDirectory(manifest);
+                }
+                waitUntil("all replicas report damage", () -> countDamagedReplicas(client) == 3);
+
+                for (int nodeId : InProcessCluster.NODE_IDS) {
+                    restoreManifest(nodeId);
+                }
+
+                waitUntil("no replica reports damage", () -> countDamagedReplicas(client) == 0);
+                client.checkpoint();
+            }
+        }
+    }
+
+    @Test
     void keepsTheLogsOfTwoUnreadableManifestsBesideALaggingReplica() throws IOException {
         try (InProcessCluster cluster = new InProcessCluster(directory, "")) {
             for (int number = 0; number < 2; number++) {
@@ -129,6 +155,22 @@ final class StorageFailureTest {
                         .containsOnly(1L);
             }
         }
+    }
+
+    private void restoreManifest(int nodeId) throws IOException {
+        Path manifest = getStateDirectory(nodeId).resolve("partition-0/manifest");
+        Files.delete(manifest);
+        try {
+            Files.createLink(manifest, directory.resolve("manifest-" + nodeId));
+        } catch (FileAlreadyExistsException _) {
+            // A repeated checkpoint has written it.
+        }
+    }
+
+    private static long countDamagedReplicas(VelocityClient client) {
+        return client.getStatus().nodes().stream()
+                .mapToLong(node -> node.counters().getOrDefault("damaged_replica_count", 0L))
+                .sum();
     }
 
     private Path getStateDirectory(int nodeId) {

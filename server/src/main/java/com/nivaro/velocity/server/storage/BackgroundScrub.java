@@ -27,20 +27,32 @@ public final class BackgroundScrub implements AutoCloseable {
     /** A node that restarts daily must be scrubbed too. */
     private static final Duration MAX_FIRST_DELAY = Duration.ofHours(1);
 
+    /** No peer can repair a replica after a device error that all replicas have had, or while one is down. */
+    private static final Duration DEVICE_ERROR_RETRY_INTERVAL = Duration.ofSeconds(10);
+
+    private interface ReplicaCheck {
+        void checkReplica(StoredPartition replica) throws IOException;
+    }
+
     private final Map<Integer, StoredPartition> partitions;
     private final Pacer pacer;
     private final ScheduledExecutorService threads =
-            Executors.newSingleThreadScheduledExecutor(NodeThreads.createLowPriorityFactory("scrub"));
+            Executors.newScheduledThreadPool(2, NodeThreads.createLowPriorityFactory("scrub"));
 
     /** Starts scrubbing {@code partitions}, which holds the node's current replicas. */
     public BackgroundScrub(NodeConfig config, Map<Integer, StoredPartition> partitions, IoScheduler scheduler) {
         this.partitions = partitions;
         pacer = scheduler.createPacer(BYTES_PER_SECOND / 4, BYTES_PER_SECOND);
+        PeriodicTask.scheduleTask(
+                threads,
+                () -> scrubReplicas(this::clearDeviceErrors),
+                DEVICE_ERROR_RETRY_INTERVAL,
+                DEVICE_ERROR_RETRY_INTERVAL);
         long intervalMillis = config.scrubIntervalMillis();
         if (intervalMillis > 0) {
             PeriodicTask.scheduleTask(
                     threads,
-                    this::scrubReplicas,
+                    () -> scrubReplicas(this::verifyIntactReplica),
                     Duration.ofMillis(Math.min(intervalMillis, MAX_FIRST_DELAY.toMillis())),
                     Duration.ofMillis(intervalMillis));
         }
@@ -61,21 +73,33 @@ public final class BackgroundScrub implements AutoCloseable {
         threads.close();
     }
 
+    private void verifyIntactReplica(StoredPartition replica) throws IOException {
+        if (!replica.store().hasDamage()) {
+            replica.store().verifyFiles(pacer);
+        }
+    }
+
+    private void clearDeviceErrors(StoredPartition replica) throws IOException {
+        if (replica.store().tryClearDeviceErrors(pacer)) {
+            LOGGER.warn("the files of partition {} are intact after a device error; check the disk", replica.partition());
+        }
+    }
+
     /** The order is random, so that frequent restarts do not leave the same partitions out. */
-    private void scrubReplicas() {
+    private void scrubReplicas(ReplicaCheck check) {
         List<StoredPartition> replicas = new ArrayList<>(partitions.values());
         Collections.shuffle(replicas);
         for (StoredPartition replica : replicas) {
             try {
-                if (!threads.isShutdown() && !replica.store().hasDamage()) {
-                    replica.store().verifyFiles(pacer);
+                if (!threads.isShutdown()) {
+                    check.checkReplica(replica);
                 }
             } catch (IOException | RuntimeException failure) {
                 // The files of a replica that has moved away meanwhile are deleted, not damaged.
                 if (!threads.isShutdown() && isCurrent(replica)) {
                     LOGGER.error("the scrub of partition {} failed: {}", replica.partition(), failure.toString());
-                    if (failure instanceof DamagedStoreException) {
-                        replica.store().reportDamage();
+                    if (failure instanceof DamagedStoreException damage) {
+                        replica.store().reportDamage(damage);
                     }
                 }
             }

@@ -33,7 +33,8 @@ import org.slf4j.LoggerFactory;
  * The durable state of one partition as of its last checkpoint. Thread-safe. Calls block, except where noted.
  *
  * <p>Every call may be repeated after an {@link IOException}: an attempt writes new files, so a failed fsync leaves
- * nothing in doubt. After a {@link DamagedStoreException} the store needs {@link #receiveCheckpoint}.
+ * nothing in doubt. After a {@link DamagedStoreException} the store needs {@link #receiveCheckpoint},
+ * unless {@link #tryClearDeviceErrors} succeeds.
  * It keeps its files and serves their intact pages until {@link #installReceived} has loaded that copy.
  */
 public final class PartitionStore implements CheckpointContent, AutoCloseable {
@@ -58,6 +59,14 @@ public final class PartitionStore implements CheckpointContent, AutoCloseable {
 
     private volatile Manifest manifest;
     private volatile boolean hasDamage;
+
+    /** Guards the following two fields, and changes of {@link #hasDamage}. */
+    private final Object damageLock = new Object();
+
+    private long damageReportCount;
+
+    /** Whether any of the damage is more than a device error, so that only a copy can clear it. */
+    private boolean hasCorruption;
     /** False from an attempt to replace the manifest until one succeeds; the disk may then hold either version. */
     private boolean isManifestDurable = true;
 
@@ -321,14 +330,40 @@ public final class PartitionStore implements CheckpointContent, AutoCloseable {
         }
     }
 
-    /** Returns whether damage has been found since the last {@link #installReceived}. Does not block. */
+    /** Returns whether damage has been found and neither repaired nor cleared. Does not block. */
     public boolean hasDamage() {
         return hasDamage;
     }
 
     /** Records damage that a scrub has found. */
-    public void reportDamage() {
-        recordDamage(new DamagedStoreException(paths.root() + " has failed a scrub"));
+    public void reportDamage(DamagedStoreException damage) {
+        recordDamage(damage);
+    }
+
+    /**
+     * Clears damage that only device errors have shown, if every file now verifies. Returns whether it has done so.
+     *
+     * @throws DamagedStoreException as {@link #verifyFiles} does
+     */
+    public boolean tryClearDeviceErrors(Pacer pacer) throws IOException {
+        StoreDirectory current = store;
+        long startReportCount;
+        synchronized (damageLock) {
+            if (current == null || !hasDamage || hasCorruption) {
+                return false;
+            }
+            startReportCount = damageReportCount;
+        }
+        verifyFiles(pacer);
+        synchronized (damageLock) {
+            if (!hasDamage || damageReportCount != startReportCount) {
+                return false;
+            }
+            Files.deleteIfExists(paths.getDamageMarker());
+            current.history().clearFilterFailures();
+            hasDamage = false;
+            return true;
+        }
     }
 
     /** Returns the directory whose files {@link #installIncoming} installs. */
@@ -368,7 +403,10 @@ public final class PartitionStore implements CheckpointContent, AutoCloseable {
             }
             List<Path> supersededPaths = new QuarantinedStores(partition, paths).listSuperseded(index);
             T result = loadAndCommit(moveIncoming(partition, previous.storeNumber() + 1), loader);
-            hasDamage = false;
+            synchronized (damageLock) {
+                hasDamage = false;
+                hasCorruption = false;
+            }
             Stream.of(paths.getStore(previous.storeNumber()), paths.getDamageMarker())
                     .forEach(this::discardQuietly);
             supersededPaths.forEach(this::discardQuietly);
@@ -580,7 +618,11 @@ public final class PartitionStore implements CheckpointContent, AutoCloseable {
             LOGGER.error(
                     "partition {} needs a copy from another replica: {}", manifest.partition(), damage.getMessage());
         }
-        hasDamage = true;
+        synchronized (damageLock) {
+            hasDamage = true;
+            hasCorruption |= IoErrorKind.classifyFailure(damage) != IoErrorKind.DEVICE_ERROR;
+            damageReportCount++;
+        }
         try {
             Files.write(paths.getDamageMarker(), new byte[0]);
             Directories.syncPath(paths.root());

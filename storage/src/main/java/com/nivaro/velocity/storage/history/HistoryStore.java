@@ -225,6 +225,11 @@ public final class HistoryStore implements AutoCloseable {
         }
     }
 
+    /** See {@link RunIndex#clearFilterFailures}. */
+    public void clearFilterFailures() {
+        index.clearFilterFailures();
+    }
+
     /** Forgets the files of a failed update. No manifest on the disk may name them. */
     public void discardPrepared() {
         segments.discardPrepared();

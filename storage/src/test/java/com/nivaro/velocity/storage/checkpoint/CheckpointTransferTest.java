@@ -122,7 +122,7 @@ class CheckpointTransferTest {
 
         assertThat(receivedBytes).isLessThan(firstBytes / 2);
         target.store.verifyChecksums();
-        target.store.reportDamage();
+        target.store.reportDamage(new DamagedStoreException("a page fails its checksum"));
         transferCheckpoint(0, NO_FAULT);
         assertThat(receivedBytes).isGreaterThan(firstBytes);
     }

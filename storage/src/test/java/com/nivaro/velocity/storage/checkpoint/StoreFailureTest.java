@@ -1,11 +1,13 @@
 package com.nivaro.velocity.storage.checkpoint;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.IoErrorKind;
+import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,6 +71,59 @@ class StoreFailureTest {
             fixture.reopenStore();
             assertThat(fixture.store.wasDamaged()).isEqualTo(name.equals("manifest"));
             assertThat(fixture.store.hasDamage()).isEqualTo(!name.equals("manifest"));
+        }
+    }
+
+    @Test
+    void resumesMergesOnceTheFilesVerifyAfterADeviceError() throws IOException {
+        Pacer pacer = new Pacer(Long.MAX_VALUE);
+        try (var fixture = new StoreFixture(directory, 10)) {
+            fixture.writeCheckpointsThrough(20);
+            Path path = fixture.getRoot().resolve("manifest");
+            Path movedPath = Files.move(path, directory.resolve("moved"));
+            Files.createDirectory(path);
+            assertThatThrownBy(fixture.store::verifyChecksums).isInstanceOf(DamagedStoreException.class);
+            assertThatThrownBy(() -> fixture.store.tryClearDeviceErrors(pacer)).isInstanceOf(IOException.class);
+            assertThat(fixture.store.tryRunMaintenance()).isFalse();
+
+            Files.delete(path);
+            Files.move(movedPath, path);
+
+            assertThat(fixture.store.tryClearDeviceErrors(pacer)).isTrue();
+            assertThat(fixture.findFiles("damaged")).isEmpty();
+            assertThat(fixture.store.tryRunMaintenance()).isTrue();
+            fixture.assertStateAt(20);
+        }
+    }
+
+    @Test
+    void keepsTheDamageOfAWrongChecksumThatIsCorrectLater() throws IOException {
+        try (var fixture = new StoreFixture(directory, 10)) {
+            fixture.writeCheckpointsThrough(2);
+            Path path = fixture.findFiles("window-2").getLast();
+            StoreFixture.flipByte(path, 6);
+            assertThat(fixture.tryReplayWindows()).isFalse();
+
+            StoreFixture.flipByte(path, 6);
+
+            assertThat(fixture.store.tryClearDeviceErrors(new Pacer(Long.MAX_VALUE)))
+                    .isFalse();
+            assertThat(fixture.store.hasDamage()).isTrue();
+        }
+    }
+
+    @Test
+    void repeatsAMergeAfterAFailureThatIsNoDamage() throws IOException {
+        try (var fixture = new StoreFixture(directory, 10)) {
+            fixture.writeCheckpointsThrough(20);
+            Path child = Files.createDirectories(fixture.getRoot().resolve("manifest.tmp/child"));
+            assertThatThrownBy(fixture::runMaintenance).isInstanceOf(IOException.class);
+
+            Files.delete(child);
+            fixture.runMaintenance();
+
+            assertThat(fixture.getCounter("index_run_count")).isLessThan(20);
+            fixture.assertStateAt(20);
         }
     }
 

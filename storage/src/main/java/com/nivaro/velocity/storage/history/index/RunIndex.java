@@ -206,6 +206,11 @@ public final class RunIndex implements AutoCloseable {
                 .orElse(null);
     }
 
+    /** Lets {@link FilterCache#rebalance} read the files again in which it has found damage. */
+    public void clearFilterFailures() {
+        view.listFilters().forEach(SliceFilter::clearDamage);
+    }
+
     /** Frees the filters, and closes each file once no lookup uses it. Later queries remain correct. */
     @Override
     public synchronized void close() {

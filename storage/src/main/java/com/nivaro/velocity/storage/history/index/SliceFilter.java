@@ -46,6 +46,10 @@ final class SliceFilter {
         return damage;
     }
 
+    void clearDamage() {
+        damage = null;
+    }
+
     long computeStartSlot(long fingerprint) {
         return shape.computeStartSlot((fingerprint - startFingerprint) * scale);
     }
