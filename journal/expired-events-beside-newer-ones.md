@@ -11,9 +11,4 @@
 - **Cost.** It needs feature level 2. A shortened retention or a migration causes one paced read of the stream's events. A lookup in a rewritten segment takes several reads, and its rows are larger.
   A rewrite that would double a segment waits for half a retention. A backfill repeats a scan that a rewrite interrupts.
 - **Elsewhere.** `stored_dictionary_bytes` could be negative, because it subtracted the incomplete blocks of segments, which are not in files. That is fixed too.
-
-## Open: outcomes of 0.1.0
-
-The feed records of guarded appends in a checkpoint of 0.1.0 never expire (`MigrationTest`). They do not have the event's time, and release 0.2.0 has put them into permanent segments,
-apart from their events. Their log time is no substitute, because an event can be ahead of it, and replicas converted different checkpoints, so each has another set of them.
-Release 0.2.0 also documents that they stay in the feed, which clients of 0.1.0 cannot read past a gap. Their number does not grow.
+  The [outcomes of 0.1.0](outcomes-of-the-first-release.md) were fixed later.

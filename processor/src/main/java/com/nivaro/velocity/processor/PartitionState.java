@@ -314,8 +314,7 @@ public final class PartitionState implements AutoCloseable {
                 windowExpiryTime,
                 components.windows().beginCheckpoint(getLogTime()),
                 metadata.captureState(components),
-                EventExpiry.create(components)
-                        .keepEventsAfter(streamId -> components.windows().getDeletionCutoff(streamId, getLogTime())));
+                EventExpiry.create(components));
     }
 
     /** Frees the frozen records, once lookups in the storage find them. */

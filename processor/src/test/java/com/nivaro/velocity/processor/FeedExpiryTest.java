@@ -3,14 +3,19 @@ package com.nivaro.velocity.processor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.processor.aggregate.EvaluationRules;
+import com.nivaro.velocity.processor.format.FeedRecord;
+import com.nivaro.velocity.processor.request.PreparedRead;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.Timeline;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -133,6 +138,42 @@ class FeedExpiryTest {
                 .hasMessageContaining("upgrade");
         assertThat(readPlainPage(2, expiryTime)).isEqualTo(1);
         assertThat(readPlainPage(3, expiryTime)).isZero();
+    }
+
+    @Test
+    void omitsAGuardedOutcomeOfTheFirstReleaseOnceNoEventOfItsLogTimeCanBeRetained() {
+        addGuardedAppends(1, NOW + Limits.MAX_FUTURE_MILLIS);
+        addPermanentOutcome();
+        ByteWriter activation = TestReplica.beginEntry(NOW);
+        EvaluationRules.writeActivation(activation);
+        replica.applyEntry(activation, null);
+
+        advanceLogTime(NOW + Limits.MAX_FUTURE_MILLIS + RETENTION_MILLIS - 1);
+        assertThat(countReleasedOutcomes()).isEqualTo(2);
+        advanceLogTime(NOW + Limits.MAX_FUTURE_MILLIS + RETENTION_MILLIS);
+        assertThat(countReleasedOutcomes()).isEqualTo(1);
+    }
+
+    @Test
+    void listsAGuardedOutcomeOfTheFirstReleaseAtTheFirstFeatureLevel() {
+        addGuardedAppends(1, NOW);
+        advanceLogTime(NOW + 100 * RETENTION_MILLIS);
+
+        assertThat(countReleasedOutcomes()).isEqualTo(1);
+    }
+
+    /** Reads the feed from records as release 0.1.0 stored them, without their events. */
+    private int countReleasedOutcomes() {
+        ByteWriter request =
+                new ByteWriter().writeBytes(requests.encodeFeedRead(0, 10)).writeBoolean(true);
+        PartitionState state = replica.getState();
+        PreparedRead read = state.prepareRead(FrameType.READ_OUTCOME_FEED, new ByteReader(request.toByteArray()));
+        byte[][] records = Arrays.stream(read.getRecordKeys())
+                .map(key -> FeedRecord.findOutcome("charges", state.findRecentRecord(key), Long.MIN_VALUE))
+                .toArray(byte[][]::new);
+        ByteWriter answer = new ByteWriter();
+        read.writeAnswer(records, state.getLogTime(), answer);
+        return new ByteReader(answer.toByteArray()).readCount();
     }
 
     private void advanceLogTime(long time) {

@@ -1,6 +1,5 @@
 package com.nivaro.velocity.server;
 
-import java.nio.file.FileAlreadyExistsException;
 import static com.nivaro.velocity.server.InProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.storage.file.Directories;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

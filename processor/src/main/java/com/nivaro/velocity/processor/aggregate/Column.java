@@ -14,6 +14,7 @@ import com.nivaro.velocity.processor.window.SumTable;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +88,23 @@ public record Column(
 
     boolean readsMutableField() {
         return (field != null && field.mutable()) || condition.readsMutableField();
+    }
+
+    /** Adds the {@link Member#id} of everything that the column reads of an event. */
+    void addMemberIds(Set<Integer> memberIds) {
+        if (field != null) {
+            memberIds.add(field.id());
+        }
+        if (condition.requiredField != null) {
+            memberIds.add(condition.requiredField.id());
+        }
+        if (condition.filter != null) {
+            condition
+                    .filter
+                    .condition()
+                    .listMembers(Member.Variable.EVENT)
+                    .forEach(member -> memberIds.add(member.id()));
+        }
     }
 
     AggregateTable createTable(boolean acceptsBackfill) {

@@ -2,6 +2,8 @@ package com.nivaro.velocity.processor.aggregate;
 
 import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
+import com.nivaro.velocity.processor.expression.Member;
+import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.schema.AggregateHistory;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.window.WindowStore;
@@ -18,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A partition's version of the schema, the windows of its key names, and their inputs since the last checkpoint. */
@@ -139,15 +142,28 @@ public final class PartitionWindows implements AutoCloseable {
     }
 
     /**
-     * Returns the event time up to which neither a start nor a backfill needs the records of a stream. A backfill pauses
-     * while the disk is full, so it delays deletion by a limited time.
+     * Returns what neither a start nor a backfill needs of the events up to {@code expiredTime}. A backfill pauses while
+     * the disk is full, so it delays deletion by a limited time.
      */
-    public long getDeletionCutoff(int streamId, long logTime) {
-        boolean isBackfilling = listCoverages(streamId).stream().anyMatch(Coverage::isBackfillingLifetime);
-        long retentionMillis = schema.getStreams().get(streamId).retentionMillis();
-        return Math.min(
-                getReplayCutoff(streamId, logTime),
-                isBackfilling ? logTime - retentionMillis - MAX_BACKFILL_DELAY_MILLIS : Long.MAX_VALUE);
+    public RecordExpiry.Stream createExpiry(StreamDefinition stream, long expiredTime, long logTime) {
+        boolean isBackfilling = listCoverages(stream.id()).stream().anyMatch(Coverage::isBackfillingLifetime);
+        long lookupCutoff = isBackfilling
+                ? Math.min(expiredTime, logTime - stream.retentionMillis() - MAX_BACKFILL_DELAY_MILLIS)
+                : expiredTime;
+        long deletionCutoff = Math.min(lookupCutoff, getReplayCutoff(stream.id(), logTime));
+        long retentionMillis = stream.hasRetention() ? stream.retentionMillis() : Long.MAX_VALUE;
+        ColumnStore columns = getWindows(stream.id(), 0).getColumns();
+        if (deletionCutoff == lookupCutoff || retentionMillis >= columns.getLongestReplayedMillis()) {
+            return new RecordExpiry.Stream(retentionMillis, deletionCutoff);
+        }
+        Set<Integer> memberIds = new HashSet<>();
+        columns.listReplayedColumns().forEach(column -> column.addMemberIds(memberIds));
+        var redaction = new RecordExpiry.Redaction(
+                lookupCutoff,
+                getReplayRanges(stream.id()).listRanges().getLast().getLastOffset(),
+                memberIds.stream().filter(id -> id >= 0).collect(Collectors.toUnmodifiableSet()),
+                memberIds.contains(Member.EVENT_ID));
+        return new RecordExpiry.Stream(retentionMillis, deletionCutoff, redaction);
     }
 
     /** Returns whether a table was near its largest number of keys at a recent log time. */

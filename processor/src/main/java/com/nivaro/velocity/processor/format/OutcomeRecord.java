@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.format;
 
+import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -36,6 +37,19 @@ public final class OutcomeRecord {
         ByteReader reader = openValue(value);
         Position.read(reader, 0);
         return reader.readVarLong();
+    }
+
+    /**
+     * Returns an upper bound of the event's time if {@code feedValue} is the outcome of a guarded append without its
+     * event, as release 0.1.0 stored it. Returns {@link Long#MAX_VALUE} for any other feed record.
+     */
+    public static long computeMaxEventTime(byte[] feedValue) {
+        boolean isGuardedAppend = feedValue.length > 0
+                && feedValue[0] == VERSION
+                && DecisionBody.decode(readSentBody(feedValue))
+                        .readIdempotencyKey()
+                        .isEmpty();
+        return isGuardedAppend ? getTime(feedValue) + Limits.MAX_FUTURE_MILLIS : Long.MAX_VALUE;
     }
 
     public static int getStreamId(byte[] value) {

@@ -3,11 +3,10 @@ package com.nivaro.velocity.processor.format;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the storage which records it may delete, as of one checkpoint. Bindings, outcomes and key state never expire.
+ * Tells the storage which records it may delete, as of one checkpoint. Bindings, their outcomes and key state never expire.
  *
  * @param logTime that of the checkpoint
  * @param expiredAnswerTime the {@code as_of} up to which first answers have expired
@@ -33,10 +32,34 @@ public record RecordExpiry(
      *
      * @param retentionMillis {@link Long#MAX_VALUE} if the stream has no retention
      * @param expiredTime a record may be deleted if its event time and its conflict time are at most this
+     * @param redaction null unless later events have expired too, but a start restores a longer window from them
      */
-    public record Stream(long retentionMillis, long expiredTime) {
+    public record Stream(
+            long retentionMillis,
+            long expiredTime,
+            @Nullable Redaction redaction) {
         private static final Stream PERMANENT = new Stream(Long.MAX_VALUE, Long.MIN_VALUE);
+
+        public Stream(long retentionMillis, long expiredTime) {
+            this(retentionMillis, expiredTime, null);
+        }
+
+        /** Returns the time up to which no lookup needs a record. */
+        public long getLookupCutoff() {
+            return redaction == null ? expiredTime : redaction.expiredTime;
+        }
+
+        /** Returns whether a record of {@code time} has been expired for half of the retention. */
+        public boolean isOverdue(long time) {
+            return getLookupCutoff() > 0 && time <= getLookupCutoff() - retentionMillis / 2;
+        }
     }
+
+    /**
+     * What a start needs of the events up to {@code expiredTime}: of their first versions up to {@code lastOffset}, the
+     * header, the primary key and the fields with {@code fieldIds}.
+     */
+    public record Redaction(long expiredTime, long lastOffset, Set<Integer> fieldIds, boolean keepsEventId) {}
 
     public RecordExpiry(long logTime, long expiredAnswerTime, long trimmedOutboxOffset, List<Stream> streams) {
         this(logTime, expiredAnswerTime, trimmedOutboxOffset, streams, Set.of(), true);
@@ -44,16 +67,5 @@ public record RecordExpiry(
 
     public Stream getStream(int streamId) {
         return streamId < streams.size() ? streams.get(streamId) : Stream.PERMANENT;
-    }
-
-    /** Returns an expiry that also keeps, by stream id, the events after {@code cutoffByStream}. */
-    public RecordExpiry keepEventsAfter(IntToLongFunction cutoffByStream) {
-        List<Stream> lowered = IntStream.range(0, streams.size())
-                .mapToObj(id -> new Stream(
-                        streams.get(id).retentionMillis,
-                        Math.min(streams.get(id).expiredTime, cutoffByStream.applyAsLong(id))))
-                .toList();
-        return new RecordExpiry(
-                logTime, expiredAnswerTime, trimmedOutboxOffset, lowered, shortenedStreamIds, allowsRewrites);
     }
 }

@@ -145,7 +145,12 @@ final class FeedRead implements PreparedRead {
     }
 
     private byte @Nullable [] findOutcome(byte @Nullable [] value) {
-        return FeedRecord.findOutcome(getStream().name(), value, getExpiredTime());
+        // Release 0.2.0 lists the outcomes from a checkpoint of 0.1.0 indefinitely.
+        boolean hasExpired = value != null
+                && canExpire()
+                && components.windows().getRules().isActive()
+                && OutcomeRecord.computeMaxEventTime(value) <= getExpiredTime();
+        return hasExpired ? null : FeedRecord.findOutcome(getStream().name(), value, getExpiredTime());
     }
 
     private int getSpanLevel(int keyIndex) {

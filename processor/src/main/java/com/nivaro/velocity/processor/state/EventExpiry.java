@@ -15,11 +15,14 @@ public final class EventExpiry {
                 horizon.getTime(logTime) - RecordExpiry.ANSWER_RETENTION_MILLIS,
                 components.outbox().getTrimmedOffset(progress.getOffset()),
                 components.getSchema().getStreams().stream()
-                        .map(stream -> new RecordExpiry.Stream(
-                                stream.hasRetention() ? stream.retentionMillis() : Long.MAX_VALUE,
-                                horizon.isExpiryFinal(stream)
-                                        ? horizon.getExpiredTime(stream, logTime)
-                                        : Long.MIN_VALUE))
+                        .map(stream -> components
+                                .windows()
+                                .createExpiry(
+                                        stream,
+                                        horizon.isExpiryFinal(stream)
+                                                ? horizon.getExpiredTime(stream, logTime)
+                                                : Long.MIN_VALUE,
+                                        logTime))
                         .toList(),
                 horizon.takeShortenedStreamIds(),
                 components.windows().getRules().isActive());

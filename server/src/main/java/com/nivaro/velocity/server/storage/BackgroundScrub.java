@@ -81,7 +81,8 @@ public final class BackgroundScrub implements AutoCloseable {
 
     private void clearDeviceErrors(StoredPartition replica) throws IOException {
         if (replica.store().tryClearDeviceErrors(pacer)) {
-            LOGGER.warn("the files of partition {} are intact after a device error; check the disk", replica.partition());
+            LOGGER.warn(
+                    "the files of partition {} are intact after a device error; check the disk", replica.partition());
         }
     }
 

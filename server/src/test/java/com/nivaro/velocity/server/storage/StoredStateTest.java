@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.aggregate.EvaluationRules;
 import com.nivaro.velocity.processor.apply.AnswerSink;
 import com.nivaro.velocity.processor.apply.BackfillBatch;
 import com.nivaro.velocity.processor.request.PreparedRead;
@@ -105,11 +106,24 @@ class StoredStateTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void matchesAReplicaThatNeverRestarts(long seed) throws IOException {
+        compareReplicas(seed, false);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void matchesAReplicaThatNeverRestartsWhileSegmentsAreRewritten(long seed) throws IOException {
+        compareReplicas(seed, true);
+    }
+
+    private void compareReplicas(long seed, boolean hasActiveRules) throws IOException {
         random = new SplittableRandom(seed);
         filter = seed % 2 == 0 ? "event.refunded == 0" : "event.note == 'note-1'";
         firstSchema = Schema.parse(TEMPLATE.formatted(seed % 4 < 2 ? "" : "retention: 5m", filter, ""), "s.yaml");
         reference = new PartitionState(firstSchema, 0, 1, seed, null);
         openReplica();
+        if (hasActiveRules) {
+            logCommand((_, entry) -> EvaluationRules.writeActivation(entry));
+        }
         compareDigests();
         for (int step = 0; step < STEP_COUNT; step++) {
             runStep();

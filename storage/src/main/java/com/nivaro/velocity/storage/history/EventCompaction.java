@@ -1,14 +1,18 @@
 package com.nivaro.velocity.storage.history;
 
 import com.nivaro.velocity.processor.format.RecordExpiry;
+import com.nivaro.velocity.storage.history.segment.RowFilter;
 import com.nivaro.velocity.storage.history.segment.Segment;
+import com.nivaro.velocity.storage.history.segment.SegmentKind;
 import com.nivaro.velocity.storage.history.segment.SegmentStore;
 import com.nivaro.velocity.storage.history.segment.block.BlockFile;
 import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Removes expired events from the segments that {@link SegmentExpiry#shouldRewrite}, one segment per step ({@code
+ * Removes expired events and outcomes from the segments that {@link SegmentExpiry} selects, one segment per step ({@code
  * journal/expired-events-beside-newer-ones.md}). One thread prepares steps at a time.
  */
 final class EventCompaction {
@@ -23,6 +27,9 @@ final class EventCompaction {
 
     /** No attempt reuses the name of a failed one, whose file may be awaiting deletion. */
     private int lastGeneration;
+
+    /** The last committed search of each permanent segment. */
+    private final Map<Long, ExpiredOutcomeFilter> outcomeFiltersBySegmentId = new ConcurrentHashMap<>();
 
     EventCompaction(HistoryStore store, SegmentStore segments, HistoryResources resources) {
         this.store = store;
@@ -47,7 +54,7 @@ final class EventCompaction {
         Segment source = pendingFileName != null
                 ? null
                 : segments.getState().segments().stream()
-                        .filter(currentRules::shouldRewrite)
+                        .filter(segment -> isDue(segment, currentRules))
                         .findFirst()
                         .orElse(null);
         if (source == null) {
@@ -55,32 +62,48 @@ final class EventCompaction {
         }
         lastGeneration = Math.max(lastGeneration, source.file().generation()) + 1;
         BlockFile target = source.file().createSuccessor(lastGeneration, resources.random.nextLong());
-        long expiredTime = currentRules.expiry().getStream(source.streamId()).expiredTime();
+        RowFilter filter = source.kind() == SegmentKind.PERMANENT
+                ? new ExpiredOutcomeFilter(currentRules.expiry())
+                : new ExpiredEventFilter(currentRules.expiry().getStream(source.streamId()));
         pendingFileName = target.getName();
         try {
             return new Replacement(
                     source,
-                    segments.rewriteSegment(source, target, expiredTime, resources.mergePacer, store::isClosed));
+                    segments.rewriteSegment(source, target, filter, resources.mergePacer, store::isClosed),
+                    filter);
         } catch (IOException | RuntimeException failure) {
             pendingFileName = null;
             throw failure;
         }
     }
 
+    private boolean isDue(Segment segment, SegmentExpiry currentRules) {
+        if (!segment.isSealed() || !currentRules.mayHaveExpiredOutcomes(segment)) {
+            return currentRules.shouldRewrite(segment);
+        }
+        ExpiredOutcomeFilter lastFilter = outcomeFiltersBySegmentId.get(segment.id());
+        return lastFilter == null || lastFilter.hasOverdueRecord(currentRules.expiry());
+    }
+
     private final class Replacement implements HistoryUpdate {
         private final Segment source;
         private final Segment result;
+        private final RowFilter filter;
         private boolean isClosed;
 
-        Replacement(Segment source, Segment result) {
+        Replacement(Segment source, Segment result, RowFilter filter) {
             this.source = source;
             this.result = result;
+            this.filter = filter;
         }
 
         /** Has no effect if a checkpoint has dropped or marked the source meanwhile. */
         @Override
         public void applyUpdate(Committer committer) throws IOException {
             store.replaceSegment(source, result, committer);
+            if (filter instanceof ExpiredOutcomeFilter outcomeFilter) {
+                outcomeFiltersBySegmentId.put(source.id(), outcomeFilter);
+            }
         }
 
         @Override

@@ -22,7 +22,8 @@ record SegmentExpiry(RecordExpiry expiry) {
             case EVENTS -> ageMillis >= retentionMillis / SEGMENTS_PER_RETENTION;
             case ANSWERS ->
                 ageMillis >= Math.min(retentionMillis, RecordExpiry.ANSWER_RETENTION_MILLIS) / SEGMENTS_PER_RETENTION;
-            case PERMANENT, KEY_STATE, OUTBOX -> false;
+            case PERMANENT -> mayHaveExpiredOutcomes(segment);
+            case KEY_STATE, OUTBOX -> false;
         };
     }
 
@@ -35,9 +36,16 @@ record SegmentExpiry(RecordExpiry expiry) {
         return expiry.allowsRewrites()
                 && segment.kind() == SegmentKind.EVENTS
                 && segment.isSealed()
-                && stream.expiredTime() > 0
-                && (segment.createdTime() == Segment.UNKNOWN_TIME
-                        || segment.createdTime() <= stream.expiredTime() - stream.retentionMillis() / 2);
+                && stream.getLookupCutoff() > 0
+                && (segment.createdTime() == Segment.UNKNOWN_TIME || stream.isOverdue(segment.createdTime()));
+    }
+
+    /** See {@link ExpiredOutcomeFilter}. */
+    boolean mayHaveExpiredOutcomes(Segment segment) {
+        return expiry.allowsRewrites()
+                && segment.kind() == SegmentKind.PERMANENT
+                && segment.createdTime() == Segment.UNKNOWN_TIME
+                && expiry.streams().stream().anyMatch(stream -> stream.getLookupCutoff() > 0);
     }
 
     /** After a retention is shortened, events of any segment may have expired. */
@@ -49,10 +57,14 @@ record SegmentExpiry(RecordExpiry expiry) {
     }
 
     boolean shouldDrop(Segment segment) {
-        boolean haveEventsExpired =
-                segment.highestTime() <= expiry.getStream(segment.streamId()).expiredTime();
+        RecordExpiry.Stream stream = expiry.getStream(segment.streamId());
+        RecordExpiry.Redaction redaction = stream.redaction();
+        boolean haveEventsExpired = segment.highestTime() <= stream.getLookupCutoff();
+        boolean isReplayed = redaction != null
+                && segment.startOffset() <= redaction.lastOffset()
+                && segment.highestTime() > stream.expiredTime();
         return switch (segment.kind()) {
-            case EVENTS -> haveEventsExpired;
+            case EVENTS -> haveEventsExpired && !isReplayed;
             case ANSWERS -> haveEventsExpired || segment.appendedTime() <= expiry.expiredAnswerTime();
             case OUTBOX -> segment.highestTime() <= expiry.trimmedOutboxOffset();
             case PERMANENT, KEY_STATE -> false;

@@ -3,10 +3,10 @@ package com.nivaro.velocity.storage.checkpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.processor.format.DecisionBody;
 import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.format.RecordKeys;
+import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -59,29 +60,32 @@ class MigrationTest {
     }
 
     @Test
-    @ExpectedToFail(message = "the outcome of the expired append")
     void expiresTheOutcomeOfAGuardedAppendWithItsEvent() throws Exception {
         byte[] eventKey = StoreFixture.createKey(1, 0);
-        byte[] feedKey = RecordKeys.createFeedKey(0, 0);
-        byte[] body = DecisionBody.forAppend(eventKey, 0, new byte[0]).array();
-        // The version, and the epoch, offset and time of the event.
-        ByteWriter outcome = new ByteWriter()
-                .writeByte(2)
-                .writeVarLong(1)
-                .writeVarLong(1 << 24)
-                .writeVarLong(1);
-        outcome.writeInt(body.length).writeBytes(body);
-        ReleasedStoreWriter.writePartition(
-                directory.resolve("partition-0"), 1, 1, List.of(Map.entry(feedKey, outcome.toByteArray())));
+        byte[] keyedOutcome = createOutcome(new byte[] {0, 0, 1 << 2, 'k', 1 << 2, 'c', 0}, 1);
+        List<Map.Entry<byte[], byte[]>> records = List.of(
+                Map.entry(RecordKeys.createFeedKey(0, 0), createGuardedOutcome(0, 1)),
+                Map.entry(RecordKeys.createFeedKey(0, 1), createGuardedOutcome(0, 2)),
+                Map.entry(RecordKeys.createFeedKey(0, 2), keyedOutcome),
+                Map.entry(RecordKeys.createOutcomeKey(new byte[] {1 << 2, 'k'}, 0, 2), keyedOutcome),
+                Map.entry(RecordKeys.createBindingKey(new byte[] {1 << 2, 'k'}, 0, 2), new byte[] {1, 2}),
+                Map.entry(RecordKeys.createFeedKey(1, 0), createGuardedOutcome(1, 1)));
+        ReleasedStoreWriter.writePartition(directory.resolve("partition-0"), 1, 1, records);
+        // The latest time that the event of the first outcome can have.
+        long maxEventTime = 1 + Limits.MAX_FUTURE_MILLIS;
 
         try (var fixture = new StoreFixture(directory, 1)) {
-            fixture.writeRecords(new RecordExpiry(2000, 0, 0, List.of(new RecordExpiry.Stream(1000, 1000))), _ -> {});
-            fixture.runMaintenance();
-
+            expireFirstStream(fixture, maxEventTime, false);
             assertThat(fixture.store.readRecords(List.of(eventKey))).containsOnlyNulls();
-            assertThat(fixture.store.readRecords(List.of(feedKey)))
-                    .as("the outcome of the expired append")
-                    .containsOnlyNulls();
+            assertDeletedCount(fixture, records, 0);
+
+            expireFirstStream(fixture, maxEventTime, true);
+            assertDeletedCount(fixture, records, 1);
+
+            expireFirstStream(fixture, maxEventTime + 1000, true);
+            fixture.reopenStore();
+            fixture.store.verifyChecksums();
+            assertDeletedCount(fixture, records, 2);
         }
     }
 
@@ -163,6 +167,41 @@ class MigrationTest {
                 assertThat(fixture.getCounter("stored_record_count")).isEqualTo(LAST_INDEX * recordCount + 1);
             }
             Directories.deleteRecursively(copy);
+        }
+    }
+
+    private static byte[] createGuardedOutcome(int streamId, long logTime) {
+        return createOutcome(
+                DecisionBody.forAppend(TestRecords.createEventKey(streamId, "e"), 0, new byte[0])
+                        .array(),
+                logTime);
+    }
+
+    private static byte[] createOutcome(byte[] body, long logTime) {
+        // The version, the epoch and the offset precede the time.
+        ByteWriter outcome = new ByteWriter().writeByte(2).writeVarLong(1).writeVarLong(1 << 24);
+        return outcome.writeVarLong(logTime)
+                .writeInt(body.length)
+                .writeBytes(body)
+                .toByteArray();
+    }
+
+    private static void expireFirstStream(StoreFixture fixture, long expiredTime, boolean allowsRewrites)
+            throws IOException {
+        var streams = List.of(new RecordExpiry.Stream(1000, expiredTime));
+        fixture.writeRecords(new RecordExpiry(expiredTime + 1000, 0, 0, streams, Set.of(), allowsRewrites), _ -> {});
+        fixture.runMaintenance();
+    }
+
+    /** Checks that the first {@code deletedCount} records are absent, and that the others are unchanged. */
+    private static void assertDeletedCount(
+            StoreFixture fixture, List<Map.Entry<byte[], byte[]>> records, int deletedCount) throws IOException {
+        for (int index = 0; index < records.size(); index++) {
+            assertThat(fixture.store
+                            .readRecords(List.of(records.get(index).getKey()))
+                            .getFirst())
+                    .as("record %s", index)
+                    .isEqualTo(index < deletedCount ? null : records.get(index).getValue());
         }
     }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.OutboxRecord;
 import com.nivaro.velocity.processor.format.RecordExpiry;
@@ -13,6 +12,7 @@ import com.nivaro.velocity.processor.record.RecordGeneration;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -169,15 +169,18 @@ class SegmentExpiryTest {
     }
 
     @Test
-    @ExpectedToFail(message = "the expired event")
     void deletesAnExpiredEventBesideLongRepeatedStrings() throws IOException {
         expireEventBesideLongStrings();
 
         assertThat(findEvent(0, "expired")).as("the expired event").isNull();
+        fixture.reopenStore();
+        fixture.store.verifyChecksums();
+        assertThat(findEvent(0, "e1999")).asString(StandardCharsets.ISO_8859_1).endsWith("cD+/".repeat(250));
+        assertThat(fixture.scanOffsets(1000, 0)).hasSize(1002).isSorted();
     }
 
     @Test
-    void defersARewriteThatWouldMakeEachLookupReadMegabytes() throws IOException {
+    void inlinesNoTextsThatWouldMakeEachLookupReadMegabytes() throws IOException {
         expireEventBesideLongStrings();
 
         assertThat(fixture.getCounter("stored_events_bytes")).isLessThan(512 << 10);

@@ -24,7 +24,9 @@ final class KeyLists {
         this.context = context;
         this.dictionary = dictionary;
         for (Segment segment : segments) {
-            if (segment.dictionaryId() == dictionary.getId() && segment.file().getEndPage() > 0) {
+            if (segment.dictionaryId() == dictionary.getId()
+                    && !segment.isRewritten()
+                    && segment.file().getEndPage() > 0) {
                 segmentsByBlockNumber.put(segment.firstBlockNumber(), segment);
             }
         }

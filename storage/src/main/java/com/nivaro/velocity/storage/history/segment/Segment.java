@@ -11,9 +11,10 @@ import com.nivaro.velocity.storage.history.segment.block.BlockFile;
  * @param highestTime the highest event or conflict time of its events or answers, or the highest source offset of its outbox blocks
  * @param createdTime the log time of its first append. For events it is {@link #UNKNOWN_TIME} after a migration or a
  *     shortened retention, and after a search for expired events it is a lower bound of the times that had not expired.
+ *     A migrated permanent segment has {@link #UNKNOWN_TIME} while it may have outcomes that expire.
  * @param appendedTime the log time of its last append, which no answer's {@code as_of} exceeds
  * @param startOffset its first versions of events have log offsets from here to below {@code endOffset}
- * @param dictionaryId the dictionary of a segment of events, unless it has been rewritten
+ * @param dictionaryId the dictionary of a segment of events, unless it has been rewritten with inline texts
  * @param firstBlockNumber the number of its first page among the segments of that dictionary. A rewritten segment has its number of block addresses here.
  */
 public record Segment(
@@ -120,7 +121,7 @@ public record Segment(
                 firstBlockNumber);
     }
 
-    Segment withRewrittenFile(BlockFile newFile, long newRecordCount) {
+    Segment withRewrittenFile(BlockFile newFile, long newRecordCount, boolean keepsDictionary) {
         return new Segment(
                 newFile,
                 kind,
@@ -132,7 +133,7 @@ public record Segment(
                 appendedTime,
                 startOffset,
                 endOffset,
-                NO_DICTIONARY,
+                keepsDictionary ? dictionaryId : NO_DICTIONARY,
                 pageCount());
     }
 

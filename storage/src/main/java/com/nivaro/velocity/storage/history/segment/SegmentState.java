@@ -105,9 +105,10 @@ public record SegmentState(
         long previousId = Segment.NO_DICTIONARY;
         for (Segment segment : segments) {
             boolean hasDictionary = findDictionary(segment.dictionaryId()) != null;
+            boolean hasInlineTexts = segment.isRewritten() && segment.dictionaryId() == Segment.NO_DICTIONARY;
             if (segment.id() <= previousId
                     || segment.id() >= nextFileId
-                    || hasDictionary != (segment.kind() == SegmentKind.EVENTS && !segment.isRewritten())
+                    || hasDictionary != (segment.kind() == SegmentKind.EVENTS && !hasInlineTexts)
                     || (segment.isRewritten() && !segment.isSealed())
                     || segment.file().pageCount() >= 1 << BlockAddress.PAGE_BITS
                     || segment.getEndBlockNumber() < 0) {

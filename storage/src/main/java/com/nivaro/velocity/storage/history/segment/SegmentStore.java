@@ -100,17 +100,17 @@ public final class SegmentStore implements Closeable {
     }
 
     /**
-     * Returns the replacement of a sealed segment of events, which lacks the rows through {@code expiredTime}. It writes and
+     * Returns the replacement of a sealed segment, which lacks the rows that {@code filter} selects. It writes and
      * syncs the empty {@code target} only if there are such rows. Thread-safe; it changes no state.
      */
     public Segment rewriteSegment(
-            Segment source, BlockFile target, long expiredTime, Pacer pacer, BooleanSupplier isCancelled)
+            Segment source, BlockFile target, RowFilter filter, Pacer pacer, BooleanSupplier isCancelled)
             throws IOException {
         return readUnlessDropped(
                 published,
                 source,
                 source,
-                records -> new SegmentRewriter(context, records, source, expiredTime, pacer, isCancelled)
+                records -> new SegmentRewriter(context, records, source, filter, pacer, isCancelled)
                         .rewriteSegment(target));
     }
 

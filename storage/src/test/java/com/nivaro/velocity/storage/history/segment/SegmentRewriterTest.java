@@ -2,10 +2,12 @@ package com.nivaro.velocity.storage.history.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.storage.history.ExpiredEventFilter;
 import com.nivaro.velocity.storage.history.segment.block.BlockFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -37,6 +39,18 @@ class SegmentRewriterTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("listSeeds")
     void keepsExactlyTheUnexpiredRecordsAtTheirAddresses(long seed) throws IOException {
+        assertRewrites(seed, 50, 70);
+    }
+
+    /** Inline texts can more than double such a segment. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    void deletesAFewExpiredRecords(long seed) throws IOException {
+        assertRewrites(seed, 1, 5);
+    }
+
+    /** The first rewrite deletes from {@code minPercent} to {@code maxPercent} of the records. */
+    private void assertRewrites(long seed, int minPercent, int maxPercent) throws IOException {
         SplittableRandom random = new SplittableRandom(~seed);
         RandomRecords source = new RandomRecords(seed);
         try (var fixture = new SegmentFixture(directory, SegmentOptions.DEFAULT)) {
@@ -47,7 +61,7 @@ class SegmentRewriterTest {
             List<Row> rows = listRows(fixture);
             List<Long> times = rows.stream().map(Row::expiryTime).sorted().toList();
 
-            for (int percent : new int[] {random.nextInt(50, 70), random.nextInt(80, 95)}) {
+            for (int percent : new int[] {random.nextInt(minPercent, maxPercent), random.nextInt(80, 95)}) {
                 long expiredTime = times.get(times.size() * percent / 100);
                 rewriteSegment(fixture, expiredTime);
 
@@ -72,7 +86,8 @@ class SegmentRewriterTest {
     private static void rewriteSegment(SegmentFixture fixture, long expiredTime) throws IOException {
         Segment previous = getSegment(fixture);
         BlockFile target = previous.file().createSuccessor(previous.file().generation() + 1, expiredTime);
-        Segment next = fixture.store.rewriteSegment(previous, target, expiredTime, SegmentFixture.PACER, () -> false);
+        var filter = new ExpiredEventFilter(new RecordExpiry.Stream(1, expiredTime));
+        Segment next = fixture.store.rewriteSegment(previous, target, filter, SegmentFixture.PACER, () -> false);
         fixture.commitState(fixture.store.prepareReplacement(
                 segment -> segment.equals(previous) ? next : segment, SegmentFixture.PACER));
         fixture.reopenStore();

@@ -53,6 +53,14 @@ public final class ColumnReader {
         return valueCount == 0;
     }
 
+    /** Returns a type whose encodings include that of this column. */
+    public ColumnType getType() {
+        if (hasFlag(ColumnFlags.BYTES)) {
+            return ColumnType.BYTES;
+        }
+        return hasFlag(ColumnFlags.SEQUENCE) ? ColumnType.COUNTER : ColumnType.REPEATING_NUMBER;
+    }
+
     public boolean hasValue(int row) {
         return !hasFlag(ColumnFlags.SPARSE) || (valueCount > 0 && Bits.isSet(array, presenceOffset, row));
     }

@@ -42,6 +42,10 @@ final class ColumnIds {
     static final int RAW_KEY = 18;
 
     static final int RAW_VALUE = 19;
+
+    /** Marks an expired event that has only the columns from which a start restores windows. */
+    static final int REDACTED = 20;
+
     static final int SCALAR_COUNT = 32;
 
     /** A text has one column for each {@link TextPart}, from its id up. */

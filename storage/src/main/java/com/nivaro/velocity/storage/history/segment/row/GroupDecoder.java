@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 public final class GroupDecoder {
-    private final RowGroup group;
+    final RowGroup group;
     private final TextSource dictionary;
     private final ColumnReader keyHeaders;
     private final ColumnReader flags;
@@ -65,6 +65,11 @@ public final class GroupDecoder {
         return groups;
     }
 
+    /** Opens the group that a {@link GroupCopier} has written of this one. */
+    public GroupDecoder openCopy(ByteReader content) {
+        return new GroupDecoder(new RowGroup(content), dictionary);
+    }
+
     public int getRowCount() {
         return group.getRowCount();
     }
@@ -76,6 +81,16 @@ public final class GroupDecoder {
 
     public long getOffset(int row) {
         return offsets.getNumber(row);
+    }
+
+    /** Returns whether the row has the whole key and value of its record. */
+    public boolean isRaw(int row) {
+        return rawKeys.hasValue(row);
+    }
+
+    /** See {@link ColumnIds#REDACTED}. */
+    public boolean isRedacted(int row) {
+        return group.getColumn(ColumnIds.REDACTED).hasValue(row);
     }
 
     /** Returns the higher of an event's time and its conflict time, or {@link Long#MAX_VALUE} for a row of unknown form. */
@@ -104,7 +119,7 @@ public final class GroupDecoder {
         return links.getNumber(row) - 1;
     }
 
-    /** Returns the value of the last version of a key, or null. */
+    /** Returns the value of the last version of a key that is not redacted, or null. */
     public byte @Nullable [] findValue(KeyProbe probe) throws IOException {
         ByteWriter output = new ByteWriter(256);
         for (int row = getRowCount() - 1; row >= 0; row--) {
@@ -113,7 +128,8 @@ public final class GroupDecoder {
             if (isFeedRecord || ids.mayMatch(row, probe) || rawKeys.matchesBytes(row, probe.key, 0, probe.key.length)) {
                 output.clear();
                 writeKey(row, isFeedRecord, output);
-                if (Arrays.equals(output.getArray(), 0, output.getSize(), probe.key, 0, probe.key.length)) {
+                if (!isRedacted(row)
+                        && Arrays.equals(output.getArray(), 0, output.getSize(), probe.key, 0, probe.key.length)) {
                     writeValue(row, isFeedRecord, output);
                     return Arrays.copyOfRange(output.getArray(), probe.key.length, output.getSize());
                 }

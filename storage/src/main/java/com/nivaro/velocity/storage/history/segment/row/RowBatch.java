@@ -50,6 +50,11 @@ public final class RowBatch {
         buffer.beginGroups();
     }
 
+    /** Marks the last row; see {@link ColumnIds#REDACTED}. */
+    public void markRedacted() {
+        getScalar(ColumnIds.REDACTED).addValue(buffer.getRowCount() - 1, 0);
+    }
+
     /** Marks the last row as the first version of an event. The methods below need that of every row of the batch. */
     public void markFirstVersion() {
         getScalar(ColumnIds.LINK).addValue(buffer.getRowCount() - 1, 0);
