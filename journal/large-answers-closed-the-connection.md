@@ -7,4 +7,4 @@
   `import` and the connector also kept every answer behind an unanswered row, up to 16,384 of them. They now keep only its status.
 - **Test.** `WriteTest.limitsTheWritesInTransitWhileAnswersAreLarge` and `AppendPipelineTest.retainsNoAnswerBehindAnInputWithoutOutcome` failed without the fixes.
 - **Elsewhere.** A node answers reads in steps of 256 KiB, and HTTP batch reads have a window of their own. Reads of the Java client have none.
-- **Cost.** Two comparisons per write. Writes with small answers wait behind large ones of their partition and client. The first burst can still close the connection.
+- **Cost.** Two comparisons per write. Writes with small answers wait behind large ones of their partition and client. The first burst could still close the connection, until [a fix in the node](answers-of-many-partitions.md).

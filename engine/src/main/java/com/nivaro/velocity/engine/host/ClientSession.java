@@ -15,6 +15,11 @@ public interface ClientSession {
         return false;
     }
 
+    /** Returns whether so many responses are unsent that reads should wait. */
+    default boolean isBacklogged() {
+        return false;
+    }
+
     /** Returns how much of the current request's timeout may have passed before {@code nowNanos}. */
     default long getMaxDelayNanos(long nowNanos) {
         return 0;

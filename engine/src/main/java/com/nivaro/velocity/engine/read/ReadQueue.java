@@ -244,6 +244,14 @@ public final class ReadQueue {
             read.request.session().abandonRequest();
             return;
         }
+        if (read.request.session().isBacklogged()) {
+            if (nowNanos < read.request.deadlineNanos()) {
+                blockRead(read, blockedReads);
+            } else {
+                read.request.refuse(ErrorCode.OVERLOADED, "the connection has too many unsent answers");
+            }
+            return;
+        }
         boolean isCurrent = isWithinBound
                 || (read.freshness.isConfirmed(read.requiredRound, read.keyFingerprint)
                         && (context.clock().isKnown() || !read.prepared.hasAggregates()));

@@ -58,6 +58,11 @@ public final class QueueAdmission {
         }
 
         @Override
+        public boolean isBacklogged() {
+            return session.isBacklogged();
+        }
+
+        @Override
         public void abandonRequest() {
             releaseWeight();
         }

@@ -2,6 +2,7 @@ package com.nivaro.velocity.server.shard;
 
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.engine.host.ClientSession;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -9,6 +10,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.ClockFrames;
 import com.nivaro.velocity.protocol.frame.FrameBuffer;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.Responses;
 import com.nivaro.velocity.protocol.frame.UnroutedRequest;
 import com.nivaro.velocity.server.network.FrameHandler;
 import com.nivaro.velocity.server.network.Sockets;
@@ -36,6 +38,14 @@ final class ClientConnection extends FrameHandler implements ClientSession {
     /** Requests that were read before the pause are still answered, up to this size. */
     private static final int MAX_QUEUED_BYTES = 32 << 20;
 
+    /** Above this size of unsent responses, reads wait until the pause ends. */
+    private static final int READ_BACKLOG_BYTES = 8 << 20;
+
+    /** Above this size, a large response that cannot wait, as that of a logged write, is replaced by an error. */
+    private static final int ANSWER_BACKLOG_BYTES = 20 << 20;
+
+    private static final int MIN_REPLACED_RESPONSE_BYTES = 512;
+
     private static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
     private static final int MAX_IDLE_BUFFER_BYTES = 4 << 10;
 
@@ -53,6 +63,14 @@ final class ClientConnection extends FrameHandler implements ClientSession {
     private FrameAuthorizer authorizer;
     private final Supplier<ByteWriter> responseBufferSupplier = this::beginResponse;
     private ByteWriter responses = new ByteWriter();
+    private int lastResponseOffset;
+    private boolean isBacklogged;
+    private long flushedBytes;
+    private long lastSentBytes;
+
+    /** False while a request continues after a wait of its own, because its delay has been subtracted by then. */
+    private boolean isReceivingFrame;
+
     private boolean dirty;
     private boolean overflowed;
     private boolean paused;
@@ -96,7 +114,7 @@ final class ClientConnection extends FrameHandler implements ClientSession {
 
     @Override
     public long getMaxDelayNanos(long nowNanos) {
-        return delayTracker.getMaxDelayNanos(nowNanos);
+        return isReceivingFrame ? delayTracker.getMaxDelayNanos(nowNanos) : 0;
     }
 
     /** As {@link ProcessPauses#shortenTimeout(Duration)}, and also counts the wait of the current request. */
@@ -113,6 +131,7 @@ final class ClientConnection extends FrameHandler implements ClientSession {
 
     @Override
     public ByteWriter beginResponse() {
+        replaceExcessResponse();
         if (!dirty) {
             dirty = true;
             clients.requestFlush(this);
@@ -120,7 +139,41 @@ final class ClientConnection extends FrameHandler implements ClientSession {
             overflowed = true;
             responses.clear();
         }
+        lastResponseOffset = responses.getSize();
         return responses;
+    }
+
+    @Override
+    public boolean isBacklogged() {
+        isBacklogged = paused
+                ? isBacklogged || responses.getSize() + getUnsentBytes() > READ_BACKLOG_BYTES
+                : responses.getSize() > READ_BACKLOG_BYTES;
+        return isBacklogged;
+    }
+
+    /** The client repeats that one request. Closing the connection would lose every unsent answer, at each attempt. */
+    private void replaceExcessResponse() {
+        int byteCount = responses.getSize() - lastResponseOffset;
+        if (byteCount < MIN_REPLACED_RESPONSE_BYTES || lastResponseOffset + getUnsentBytes() <= ANSWER_BACKLOG_BYTES) {
+            return;
+        }
+        ByteReader frame =
+                new ByteReader(responses.getArray(), lastResponseOffset, byteCount).readFrame(new ByteReader());
+        if (FrameType.read(frame) == FrameType.RESPONSE) {
+            long requestId = frame.readVarLong();
+            responses.truncate(lastResponseOffset);
+            Responses.writeError(
+                    responses,
+                    requestId,
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "the answer was dropped, because the connection has too many unsent answers");
+        }
+    }
+
+    private long getUnsentBytes() {
+        return channel.isWritable()
+                ? PAUSE_LIMITS.high() + 1 - channel.bytesBeforeUnwritable()
+                : PAUSE_LIMITS.low() + channel.bytesBeforeWritable();
     }
 
     @Override
@@ -193,6 +246,12 @@ final class ClientConnection extends FrameHandler implements ClientSession {
             delayTracker.setSendTime(frame.readLong());
             return;
         }
+        isReceivingFrame = true;
+        receiveRequest(frame);
+        isReceivingFrame = false;
+    }
+
+    private void receiveRequest(ByteReader frame) {
         if (!authorizer.authorizeRequest(frame, responseBufferSupplier)) {
             return;
         }
@@ -220,11 +279,14 @@ final class ClientConnection extends FrameHandler implements ClientSession {
 
     void flushResponses() {
         dirty = false;
+        replaceExcessResponse();
+        lastResponseOffset = 0;
         if (channel.isActive() && !responses.isEmpty()) {
             if (overflowed || channel.bytesBeforeWritable() > MAX_QUEUED_BYTES) {
                 closeSlowClient();
             } else {
                 writeClockIfDue();
+                flushedBytes += responses.getSize();
                 Sockets.sendBuffer(channel, responses);
             }
         }
@@ -265,10 +327,7 @@ final class ClientConnection extends FrameHandler implements ClientSession {
 
     /** Updates this connection's share of the shard's total, which is 0 once it is closed. */
     void reportBufferBytes() {
-        long unsentBytes = channel.isWritable()
-                ? PAUSE_LIMITS.high() + 1 - channel.bytesBeforeUnwritable()
-                : PAUSE_LIMITS.low() + channel.bytesBeforeWritable();
-        long bufferBytes = isClosed() ? 0 : frames.getCapacityBytes() + responses.getArray().length + unsentBytes;
+        long bufferBytes = isClosed() ? 0 : frames.getCapacityBytes() + responses.getArray().length + getUnsentBytes();
         clients.addBufferBytes(bufferBytes - reportedBytes);
         reportedBytes = bufferBytes;
     }
@@ -283,6 +342,15 @@ final class ClientConnection extends FrameHandler implements ClientSession {
 
     void setAuthorizer(FrameAuthorizer newAuthorizer) {
         authorizer = newAuthorizer;
+    }
+
+    /** Restarts the time of a pause if the client has read responses since the previous call. */
+    void recordSendProgress(long nowNanos) {
+        long sentBytes = flushedBytes - getUnsentBytes();
+        if (sentBytes > lastSentBytes) {
+            pauseStartNanos = nowNanos;
+        }
+        lastSentBytes = sentBytes;
     }
 
     boolean isPausedTooLong(long nowNanos) {

@@ -200,6 +200,7 @@ final class ClientConnections {
     /** Shrinks the buffers of idle clients, and closes slow ones and those whose credential has changed. */
     void maintainConnections(long nowNanos) {
         connections.forEach(ClientConnection::shrinkBuffersIfIdle);
+        connections.forEach(connection -> connection.recordSendProgress(nowNanos));
         connections.stream()
                 .filter(ClientConnection::hasOutdatedCredential)
                 .toList()
