@@ -81,7 +81,8 @@ class PendingSchemaTest {
         String text = EDITED_TEXT.replace("amount: int}", "amount: int, shop: {type: string, optional: true}}");
         Schema pending = applyVersion(FIRST, text, false);
 
-        Schema restored = applyVersion(pending, RollbackText.createText(TEXT, text, pending), false);
+        Schema restored = applyVersion(
+                pending, RollbackText.createText(TEXT, version -> version == 1 ? TEXT : text, pending), false);
 
         assertThat(pending.getRollbackVersion()).isOne();
         assertThat(restored.isPending()).isFalse();

@@ -44,7 +44,7 @@ final class SchemaRollbackCommand extends SchemaChangeCommand {
         long targetVersion = Objects.requireNonNullElse(version, latest.getRollbackVersion());
         String text = RollbackText.createText(
                 state.getText(targetVersion, VERSION_OPTION),
-                state.getText(latest.getVersion(), VERSION_OPTION),
+                laterVersion -> state.getText(laterVersion, VERSION_OPTION),
                 latest);
         if (version == null
                 && !latest.isPending()

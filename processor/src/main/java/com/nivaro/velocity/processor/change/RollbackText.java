@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.DumpSettings;
 import org.snakeyaml.engine.v2.api.LoadSettings;
@@ -26,11 +27,13 @@ public final class RollbackText {
 
     /**
      * Returns {@code earlierText} if it can follow {@code latest}. Otherwise it adds what no version can take back:
-     * newer streams, fields and parameters, wider ranges, and the stream order that numbered decision ids require.
+     * newer streams, fields and parameters as they serve, wider ranges that serve, and the stream order that numbered
+     * decision ids require.
      *
      * @throws SchemaException if {@code earlierText} has a mistake that release 0.1.0 accepted
      */
-    public static String createText(String earlierText, String latestText, Schema latest) {
+    public static String createText(String earlierText, LongFunction<String> textByVersion, Schema latest) {
+        String latestText = textByVersion.apply(latest.getVersion());
         boolean needsStreamOrder = needsStreamOrder(latestText, latest);
         if (canFollow(earlierText, latest) && !(needsStreamOrder && StreamOrder.isOutOfOrder(latest, earlierText))) {
             return earlierText;
@@ -38,12 +41,13 @@ public final class RollbackText {
         // Rewriting the text could hide such a mistake.
         Schema.parse(earlierText, "the earlier version");
         Node root = parseYaml(earlierText);
-        Node streams = Objects.requireNonNull(findValue(root, "streams"));
-        for (NodeTuple latestStream : listMembers(findValue(parseYaml(latestText), "streams"))) {
-            Node stream = findValue(streams, getName(latestStream));
-            Node latestValue = latestStream.getValueNode();
-            streams =
-                    withMember(streams, latestStream, stream == null ? latestValue : mergeStream(stream, latestValue));
+        Node earlierStreams = Objects.requireNonNull(findValue(root, "streams"));
+        Node streams = earlierStreams;
+        long servingVersion = latest.isPending() ? latest.getRollbackVersion() : latest.getVersion();
+        for (long version = servingVersion; version <= latest.getVersion(); version++) {
+            String text = textByVersion.apply(version);
+            // A version has every stream and field of those before it.
+            streams = text.equals(earlierText) ? earlierStreams : mergeStreams(streams, text, version > servingVersion);
         }
         root = withValue(root, "streams", needsStreamOrder ? sortStreams((MappingNode) streams, latest) : streams);
         // The two texts can use one anchor name for different nodes.
@@ -78,16 +82,28 @@ public final class RollbackText {
         }
     }
 
-    private static Node mergeStream(Node earlierStream, Node latestStream) {
+    /** Of a version that {@code isPending}, only the streams and fields that it adds have served. */
+    private static Node mergeStreams(Node earlierStreams, String text, boolean isPending) {
+        Node streams = earlierStreams;
+        for (NodeTuple latestStream : listMembers(findValue(parseYaml(text), "streams"))) {
+            Node stream = findValue(streams, getName(latestStream));
+            Node latestValue = latestStream.getValueNode();
+            streams = withMember(
+                    streams, latestStream, stream == null ? latestValue : mergeStream(stream, latestValue, isPending));
+        }
+        return streams;
+    }
+
+    private static Node mergeStream(Node earlierStream, Node latestStream, boolean isPending) {
         Node stream = earlierStream;
         for (String section : List.of("fields", "mutable_fields", "state")) {
-            stream = mergeFields(stream, latestStream, section);
+            stream = mergeFields(stream, latestStream, section, isPending);
         }
         for (NodeTuple latestDecision : listMembers(findValue(latestStream, "decisions"))) {
             Node decisions = findValue(stream, "decisions");
             Node decision = findValue(decisions, getName(latestDecision));
             if (decisions != null && decision != null) {
-                Node merged = mergeFields(decision, latestDecision.getValueNode(), "parameters");
+                Node merged = mergeFields(decision, latestDecision.getValueNode(), "parameters", isPending);
                 stream = withValue(stream, "decisions", withMember(decisions, latestDecision, merged));
             }
         }
@@ -95,15 +111,18 @@ public final class RollbackText {
     }
 
     /** Returns {@code parent} with the fields that {@code latestParent} has in {@code section}, and its own defaults. */
-    private static Node mergeFields(Node parent, Node latestParent, String section) {
+    private static Node mergeFields(Node parent, Node latestParent, String section, boolean isPending) {
         NodeTuple latestSection = findMember(latestParent, section);
         if (latestSection == null) {
             return parent;
         }
         Node fields = latestSection.getValueNode();
         for (NodeTuple field : listMembers(latestSection.getValueNode())) {
-            NodeTuple earlierDefault = findMember(findValue(findValue(parent, section), getName(field)), "default");
-            if (earlierDefault != null) {
+            Node earlierField = findValue(findValue(parent, section), getName(field));
+            NodeTuple earlierDefault = findMember(earlierField, "default");
+            if (isPending && earlierField != null) {
+                fields = withMember(fields, field, earlierField);
+            } else if (earlierDefault != null) {
                 fields = withMember(
                         fields, field, withMember(field.getValueNode(), earlierDefault, earlierDefault.getValueNode()));
             }

@@ -65,6 +65,10 @@ public final class DistinctTable extends AggregateTable {
     void mergeEntry(WindowKey key, long cutoff, boolean isSnapshot) {
         if (countEntries() > MAX_SCANNED_ENTRIES) {
             openIndex(key, cutoff);
+            if (index.getRoot() == NONE) {
+                // The sweep had freed the index but not yet the key when the cutoff moved back.
+                fillIndex();
+            }
         }
         super.removeExpiredEntries(cutoff);
         long previous = findValue();
@@ -127,6 +131,10 @@ public final class DistinctTable extends AggregateTable {
     /** Replaces the index that the key may have from an earlier time when it was large. */
     private void buildIndex(WindowKey key) {
         openIndex(key, Long.MAX_VALUE);
+        fillIndex();
+    }
+
+    private void fillIndex() {
         for (long address = findFirstEntry(Long.MIN_VALUE); address != NONE; address = entries.findNext(address)) {
             index.putEntry(loadIndexEntry(address));
         }

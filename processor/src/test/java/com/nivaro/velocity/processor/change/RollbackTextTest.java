@@ -26,6 +26,7 @@ class RollbackTextTest {
                     target: key
                     require: [{condition: "aggregates.spend < state.limit", reason: old_rule}]
             """;
+    private static final String PENDING = EARLIER.replace("< 1", "< 2");
 
     @Test
     void restoresTheDefaultOfEachFieldThatSharesAnAnchor() {
@@ -68,7 +69,7 @@ class RollbackTextTest {
     void keepsTheEarlierTextIfItCanFollow() {
         String latestText = EARLIER.replace("old_rule", "new_rule");
 
-        assertThat(RollbackText.createText(EARLIER, latestText, parseLatest(latestText)))
+        assertThat(RollbackText.createText(EARLIER, _ -> latestText, parseLatest(latestText)))
                 .isEqualTo(EARLIER);
     }
 
@@ -85,7 +86,7 @@ class RollbackTextTest {
         Schema latest = parseLatest(latestText);
 
         Schema restored = latest.parseSuccessor(
-                new SchemaSource(RollbackText.createText(EARLIER, latestText, latest), true), "rollback");
+                new SchemaSource(RollbackText.createText(EARLIER, _ -> latestText, latest), true), "rollback");
 
         StreamDefinition stream = restored.getStreams().getFirst();
         assertThat(restored.getHistory()).isEqualTo(latest.getHistory());
@@ -98,10 +99,45 @@ class RollbackTextTest {
     }
 
     @Test
+    void keepsNoRangeOfAPendingVersion() {
+        String pendingText = PENDING.replace("max: 100}", "max: 200}, shop: {type: string, optional: true}")
+                .replace("default: 10}", "default: 10}, level: {type: int, default: 1, max: 5}");
+
+        StreamDefinition stream = cancelPendingVersions(
+                        pendingText, pendingText.replace("default: 1, max: 5", "default: 2, max: 9"))
+                .getFirst();
+
+        assertThat(stream.fields()).extracting(FieldDefinition::name).containsExactly("card", "amount", "shop");
+        assertThat(stream.fields().get(1).max()).isEqualTo(100);
+        assertThat(stream.stateFields().getLast())
+                .extracting(FieldDefinition::defaultNumber, FieldDefinition::max)
+                .containsExactly(1L, 5L);
+    }
+
+    @Test
+    void keepsAStreamOfAPendingVersionAsItServes() {
+        String stream = """
+                  logins:
+                    fields: {user: string}
+                    primary_key: user
+                    decisions: {lock: {target: key, require: [{condition: "true", reason: served_rule}]}}
+                """;
+
+        StreamDefinition logins = cancelPendingVersions(
+                        PENDING + stream,
+                        PENDING + stream.replace("served_rule", "pending_rule") + "    retention: 6m\n")
+                .getLast();
+
+        assertThat(logins.hasRetention()).isFalse();
+        assertThat(logins.decisions().getFirst().requirements().getFirst().reason())
+                .isEqualTo("served_rule");
+    }
+
+    @Test
     void refusesAVersionWhoseYamlTagInvertedAFilter() {
         String defective = EARLIER.replace("\"!(event.amount < 1)\"", "! event.amount < 1");
 
-        assertThatThrownBy(() -> RollbackText.createText(defective, EARLIER, parseLatest(EARLIER)))
+        assertThatThrownBy(() -> RollbackText.createText(defective, _ -> EARLIER, parseLatest(EARLIER)))
                 .isInstanceOf(SchemaException.class);
     }
 
@@ -109,8 +145,17 @@ class RollbackTextTest {
         Schema latest =
                 Schema.parse(earlierText, "1.yaml").parseSuccessor(new SchemaSource(latestText, false), "2.yaml");
         return latest.parseSuccessor(
-                        new SchemaSource(RollbackText.createText(earlierText, latestText, latest), true), "rollback")
+                        new SchemaSource(RollbackText.createText(earlierText, _ -> latestText, latest), true),
+                        "rollback")
                 .getStreams();
+    }
+
+    private static List<StreamDefinition> cancelPendingVersions(String firstText, String secondText) {
+        Schema latest = parseLatest(firstText).parseSuccessor(new SchemaSource(secondText, false), "3.yaml");
+        assertThat(latest.isPending()).isTrue();
+        List<String> texts = List.of(EARLIER, firstText, secondText);
+        String text = RollbackText.createText(EARLIER, version -> texts.get((int) version - 1), latest);
+        return latest.parseSuccessor(new SchemaSource(text, true), "rollback").getStreams();
     }
 
     private static Schema parseLatest(String text) {

@@ -82,6 +82,33 @@ class AggregateTablePropertyTest {
         }
     }
 
+    /** The sweep has freed only a part of the expired state when the cutoff moves back. */
+    @ParameterizedTest
+    @EnumSource
+    void matchesTheModelAfterItBeginsToKeepExpiredEntries(Function function) {
+        try (AggregateTable table = createTable(function)) {
+            for (int keyIndex = 1; keyIndex < 20_000; keyIndex++) {
+                addEvent(table, function, new Event(15 * keyIndex, logTime, 1));
+            }
+            for (int value = 0; value < 100; value++) {
+                addEvent(table, function, new Event(0, logTime, function == Function.COUNT ? 1 : value));
+            }
+            logTime += WINDOW_MILLIS + 1000;
+            for (int sliceCount = 0; sliceCount < 3; sliceCount++) {
+                table.sweepSlice(logTime);
+            }
+
+            table.setKeepsExpiredEntries(true);
+
+            for (int step = 0; step < 3000; step++) {
+                logTime += 50;
+                events.add(new Event(0, logTime, function == Function.COUNT ? 1 : 100 + step % 150));
+                addEvent(table, function, events.getLast());
+                checkKey(table, function, 0, logTime);
+            }
+        }
+    }
+
     @Test
     void shrinksAfterPeakAlthoughScatteredKeysStayActive() {
         try (AggregateTable table = createTable(Function.SUM)) {

@@ -115,13 +115,13 @@ class SchemaHistoryTest {
         state = state.withFeatureLevels(FeatureLevels.FIRST);
         String earlierText = TEXT + PAYOUTS + LOGINS;
         addVersion(TEXT + LOGINS);
-        assertThat(RollbackText.createText(earlierText, earlierText, addVersion(earlierText)))
+        assertThat(RollbackText.createText(earlierText, _ -> earlierText, addVersion(earlierText)))
                 .isEqualTo(earlierText);
         finalizeUpgrade();
 
         for (String newStream : List.of("", LOGINS.replace("logins", "deposits"))) {
             String latestText = TEXT.replace("recent:", "renamed:") + LOGINS + PAYOUTS + newStream;
-            String text = RollbackText.createText(earlierText, latestText, addVersion(latestText));
+            String text = RollbackText.createText(earlierText, _ -> latestText, addVersion(latestText));
 
             assertThat(addVersion(text).getSource().text())
                     .containsSubsequence("charges:", "recent:", "logins:", "payouts:");
