@@ -17,13 +17,13 @@ The same key then refunds a charge of another card.
 (`KeptOutcomeCheck`). One for another stream or primary key is an `identity_conflict`. A cluster that began before 0.3.0 can have bound the quoted spelling in another partition,
 so the timeline of that partition counts too, as soon as the metadata has recorded a loss.
 
-**Test.** `IncarnationTest.refusesAKeptOutcomesKeyForAnotherCardAfterItsBindingWasLost` was an expected failure.
+**Test.** `IncarnationTest.refusesAKeptOutcomesKeyForAnotherCardAfterItsBindingWasLost` was an expected failure. On six real processes, 21 of 43 kept keys took effect again with release 0.2.0, and 0 of 39 with the fix.
 
 **Cost.** It is permanent, and also follows a backup into a restored cluster: a new key of such a partition takes one read of every partition, and is refused with `no_quorum`
-while any is unavailable. A bound key takes one more read. Guarded appends and clusters without an accepted loss are not affected.
+while any is unavailable. With 24 partitions on a busy machine, the median of 80 serial refunds over HTTP rose from 19 to 24 ms; throughput was not measured. A bound key takes one more read. Guarded appends and clusters without an accepted loss are not affected.
 
 **Elsewhere.** A backup cuts bindings after outcomes, so a restore keeps no outcome without its binding. An event's identity is in one partition.
 
 **What remains.** A call that has bound its key before the loss, and whose second step is still on its way after the operator has accepted it, has no outcome for the search to find.
-If the key is used for another partition's primary key in that interval, both take effect. The call's timeout bounds the interval, and the first step of the
+If the key is used for another partition's primary key in that interval, both take effect (`MetadataLossTest.refusesADelayedDecisionWhoseLostBindingWasReplaced`, an expected failure). The call's timeout bounds the interval, and the first step of the
 [procedure](../docs/operations.md#accepting-data-loss) stops the callers. Waiting for the longest timeout would refuse decisions for 10 minutes after each loss.

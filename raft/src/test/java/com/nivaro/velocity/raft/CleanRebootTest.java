@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.raft.context.RaftOptions;
 import com.nivaro.velocity.raft.log.ConfigurationEntries;
+import com.nivaro.velocity.raft.log.FileIdentity;
 import com.nivaro.velocity.raft.log.RecoveredLog;
 import com.nivaro.velocity.raft.message.Message;
 import com.nivaro.velocity.raft.quorum.Configuration;
@@ -191,6 +192,22 @@ class CleanRebootTest {
                 .ifPresent(owner -> assertThat(owner.appliedValues)
                         .as("the values of an owner")
                         .contains(3));
+    }
+
+    /** The previous test starts with a block-level clone. A copy of the files acknowledges nothing that a return could lose. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void needsBothPeersOnAnotherMachineWithCopiedFiles(boolean keepsDirectory) {
+        group.waitUntil(node.replica::prepareReboot);
+        node.suspensionPeerId = 0;
+        node.fileIdentity = keepsDirectory ? node.fileIdentity : new FileIdentity(2, 2);
+        node.start(keepsDirectory ? RecoveredLog.Condition.COPIED : UNVERIFIED);
+        assertWaitsForThirdNode();
+
+        group.getNode(3).isRunning = true;
+        group.waitUntil(() -> node.isMarkedVerified);
+        group.commitValue(3);
+        assertThat(group.waitForOwner().appliedValues).containsExactly(1, 2, 3);
     }
 
     @Test

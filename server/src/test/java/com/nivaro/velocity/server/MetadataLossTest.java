@@ -2,18 +2,27 @@ package com.nivaro.velocity.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.client.AppendOptions;
 import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.ReadResult;
+import com.nivaro.velocity.client.RequestRouter;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.MetadataCommand;
+import com.nivaro.velocity.protocol.MonotonicClock;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.Token;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.server.backup.BackupRun;
 import com.nivaro.velocity.server.restore.StoredBackups;
 import java.io.IOException;
@@ -27,6 +36,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -37,6 +47,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("extended")
 final class MetadataLossTest {
     private static final String STREAM = "transactions";
+    private static final int REVERSE_DECISION_ID = 3;
     private static final String COUNT = "        count_5m: {function: count, window: 5m}\n";
 
     @TempDir
@@ -224,6 +235,44 @@ final class MetadataLossTest {
                         .count())
                 .as("reads that were answered under schema version 1")
                 .isZero();
+    }
+
+    /** See {@code journal/lost-bindings.md}. */
+    @Test
+    @ExpectedToFail(message = "the second step of a call from before the loss")
+    void refusesADelayedDecisionWhoseLostBindingWasReplaced() throws IOException {
+        String otherCard = IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> "card-" + index)
+                .filter(card -> client.getLayout().findPartition(card)
+                        != client.getLayout().findPartition("card"))
+                .findFirst()
+                .orElseThrow();
+        cluster.stopNode(3);
+        sendReversalStep(FrameType.BIND, "card");
+        cluster.stopAllNodes();
+        cluster.startNode(3);
+        for (int nodeId : List.of(1, 2)) {
+            cluster.deleteData(nodeId, "");
+            cluster.startNode(nodeId);
+        }
+        cluster.acceptDataLoss(client);
+        sendReversalStep(FrameType.BIND, otherCard);
+        sendReversalStep(FrameType.DECIDE, otherCard);
+
+        assertThat(catchThrowable(() -> sendReversalStep(FrameType.DECIDE, "card")))
+                .as("the second step of a call from before the loss")
+                .isNotNull();
+    }
+
+    private void sendReversalStep(FrameType type, String card) {
+        ByteWriter body = new ByteWriter().writeVarLong(0).writeVarLong(REVERSE_DECISION_ID);
+        PackedText.write(body, "reversal");
+        PackedText.write(body, card);
+        PackedText.write(body.writeBoolean(true), "charge");
+        long deadlineNanos = MonotonicClock.nanoTime() + Duration.ofMinutes(1).toNanos();
+        new RequestRouter(client)
+                .routeRequest(type, new ByteReader(body.toByteArray()), 0, NodeAddress.NO_NODE, deadlineNanos)
+                .join();
     }
 
     /** Returns once the client and every partition have the version. */

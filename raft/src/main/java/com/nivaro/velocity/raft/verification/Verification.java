@@ -84,8 +84,9 @@ public final class Verification {
                 && log.getLastPosition().isAfter(response.last())) {
             generations.addLaggingVoter(peerId);
         }
-        if (!context.getHardState().isLost()
-                && (response.hasFlag(VerifyResponse.CERTIFIED) || resumesSuspension(peerId, response))) {
+        // The original of a copy still has its suspended marker, and only the certifying peer would know of this run.
+        boolean isCertified = response.hasFlag(VerifyResponse.CERTIFIED) && !generations.isSuspect();
+        if (!context.getHardState().isLost() && (isCertified || resumesSuspension(peerId, response))) {
             isProven = true;
         }
         completedVersion = Math.max(completedVersion, response.completedVersion());
