@@ -129,6 +129,31 @@ class ExamplesTest {
         decideAmount("cancel_refund", "last-" + chargeId, chargeId, 2500 - cancelledCents + secondCents);
     }
 
+    /** The cancellation stands for a restore that loses the first refund, and the third refund for its repetition. */
+    @ParameterizedTest
+    @CsvSource({"500", "1000", "1500"})
+    void refundServicePaysAnApprovalThatALostRefundHadDisplaced(long secondCents, @TempDir Path stateDirectory)
+            throws IOException {
+        String chargeId = UUID.randomUUID().toString();
+        Map<UUID, Long> payouts = new HashMap<>();
+        RefundService service = new RefundService(
+                client, (key, _, amountCents) -> payouts.put(key, amountCents), stateDirectory.resolve("cursor"));
+        client.append(
+                "transactions",
+                Event.withId(chargeId).with("card", "c3").with("merchant", "m3").with("amount", 2500));
+        service.refundCharge("first-" + chargeId, "c3", chargeId, 1000);
+        decideAmount("cancel_refund", "cancel-" + chargeId, chargeId, 1000);
+        service.refundCharge("second-" + chargeId, "c3", chargeId, secondCents);
+        decideAmount("refund", "third-" + chargeId, chargeId, 1000);
+
+        for (int replayCount = 0; replayCount < 2; replayCount++) {
+            service.refundCharge("first-" + chargeId, "c3", chargeId, 1000);
+        }
+
+        decideAmount("cancel_refund", "last-" + chargeId, chargeId, 1000 + secondCents);
+        assertThat(payouts.values().stream().mapToLong(Long::longValue).sum()).isEqualTo(1000 + secondCents);
+    }
+
     private static void decideAmount(String decision, String idempotencyKey, String chargeId, long amountCents) {
         DecisionRequest request = DecisionRequest.of(decision, idempotencyKey, "c3")
                 .withEventId(chargeId)

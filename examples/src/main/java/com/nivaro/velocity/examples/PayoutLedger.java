@@ -29,7 +29,7 @@ record PayoutLedger(Path directory) {
     /** Returns the amounts of the payouts of {@code charge} that have been made, or may have been. */
     Map<UUID, Long> readStartedAmounts(String charge) throws IOException {
         Map<UUID, Long> amounts = new TreeMap<>();
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(createChargeDirectory(charge))) {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(createChargeDirectory("charges", charge))) {
             for (Path file : files) {
                 UUID decisionId = UUID.fromString(file.getFileName().toString());
                 if (isStarted(decisionId)) {
@@ -42,9 +42,29 @@ record PayoutLedger(Path directory) {
 
     /** Precedes the first {@link #recordAttempt}. */
     void recordAmount(String charge, UUID decisionId, long amountCents) throws IOException {
-        Path file = createChargeDirectory(charge).resolve(decisionId.toString());
+        Path file = createChargeDirectory("charges", charge).resolve(decisionId.toString());
         Files.writeString(file, Long.toString(amountCents));
         syncPaths(file, file.resolveSibling("."), directory.resolve("charges"), directory);
+    }
+
+    /** Records an approved amount that the charge's {@code refunded} does not cover now. The file's name is the record. */
+    void recordDeferral(String charge, UUID payoutId, long amountCents) throws IOException {
+        Path file = createChargeDirectory("deferred", charge).resolve(payoutId + "_" + amountCents);
+        createDurably(file);
+        syncPaths(file.resolveSibling("."), directory.resolve("deferred"));
+    }
+
+    /** Returns the deferred amounts of {@code charge} whose payout has not started. */
+    Map<UUID, Long> readDeferredAmounts(String charge) throws IOException {
+        Map<UUID, Long> amounts = new TreeMap<>();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(createChargeDirectory("deferred", charge))) {
+            for (Path file : files) {
+                String[] parts = file.getFileName().toString().split("_", 2);
+                amounts.put(UUID.fromString(parts[0]), Long.parseLong(parts[1]));
+            }
+        }
+        amounts.keySet().removeIf(this::isStarted);
+        return amounts;
     }
 
     /** Records that the provider is about to be called, and returns the time of the first such attempt. */
@@ -59,9 +79,9 @@ record PayoutLedger(Path directory) {
         Files.deleteIfExists(getFile(decisionId, "attempted"));
     }
 
-    private Path createChargeDirectory(String charge) throws IOException {
+    private Path createChargeDirectory(String parentName, String charge) throws IOException {
         UUID name = UUID.nameUUIDFromBytes(charge.getBytes(StandardCharsets.UTF_8));
-        return Files.createDirectories(directory.resolve("charges").resolve(name.toString()));
+        return Files.createDirectories(directory.resolve(parentName).resolve(name.toString()));
     }
 
     private Path getFile(UUID decisionId, String state) {

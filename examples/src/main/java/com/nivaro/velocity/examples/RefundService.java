@@ -9,12 +9,14 @@ import com.nivaro.velocity.client.StoredEvent;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.CompositeKeys;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -85,22 +87,23 @@ public final class RefundService {
             // The ledger is from a version of this service that recorded no amounts.
             ledger.recordAmount(charge, decisionId, approvedCents);
         }
-        if (ledger.isPaid(decisionId)) {
+        Map<UUID, Long> payouts = ledger.readStartedAmounts(charge);
+        Map<UUID, Long> unpaidAmounts = new LinkedHashMap<>();
+        if (!payouts.containsKey(decisionId)) {
+            unpaidAmounts.put(decisionId, approvedCents);
+        }
+        unpaidAmounts.putAll(ledger.readDeferredAmounts(charge));
+        if (unpaidAmounts.isEmpty() && payouts.keySet().stream().allMatch(ledger::isPaid)) {
             return;
         }
-        Map<UUID, Long> payouts = ledger.readStartedAmounts(charge);
         long startedCents = payouts.values().stream().mapToLong(Long::longValue).sum();
         long refundedCents = readRefundedCents(outcome.key(), chargeId);
+        payouts.putAll(allocatePayouts(charge, unpaidAmounts, refundedCents - startedCents));
         if (startedCents > refundedCents) {
             System.err.printf(
                     "service: %s is not paid, because the payouts %s of charge %s exceed refunded=%s; check them with the provider%n",
                     decisionId, payouts, chargeId, refundedCents);
             return;
-        }
-        if (!payouts.containsKey(decisionId) && startedCents < refundedCents) {
-            long amountCents = Math.min(approvedCents, refundedCents - startedCents);
-            ledger.recordAmount(charge, decisionId, amountCents);
-            payouts.put(decisionId, amountCents);
         }
         // An interrupted payout that was cancelled and approved again is finished under its first key.
         for (Map.Entry<UUID, Long> payout : payouts.entrySet()) {
@@ -108,6 +111,33 @@ public final class RefundService {
                 makePayout(payout.getKey(), chargeId, payout.getValue());
             }
         }
+    }
+
+    /**
+     * Records and returns the parts of {@code unpaidAmounts} that fit in {@code availableCents}, and defers the rest. That is
+     * due once a paid refund that a restore has lost is approved again, which raises {@code refunded} without a payout.
+     */
+    private Map<UUID, Long> allocatePayouts(String charge, Map<UUID, Long> unpaidAmounts, long availableCents)
+            throws IOException {
+        Map<UUID, Long> payouts = new LinkedHashMap<>();
+        long remainingCents = Math.max(0, availableCents);
+        for (Map.Entry<UUID, Long> unpaid : unpaidAmounts.entrySet()) {
+            UUID payoutId = unpaid.getKey();
+            long amountCents = Math.min(unpaid.getValue(), remainingCents);
+            if (amountCents < unpaid.getValue()) {
+                // The provider accepts one amount for each key, so the rest of a partial payout needs another.
+                UUID deferredId = amountCents == 0
+                        ? payoutId
+                        : UUID.nameUUIDFromBytes(payoutId.toString().getBytes(StandardCharsets.UTF_8));
+                ledger.recordDeferral(charge, deferredId, unpaid.getValue() - amountCents);
+            }
+            if (amountCents > 0) {
+                ledger.recordAmount(charge, payoutId, amountCents);
+                payouts.put(payoutId, amountCents);
+                remainingCents -= amountCents;
+            }
+        }
+        return payouts;
     }
 
     /** Returns 0 for a charge that has expired, whose refunds can no longer be checked. */
