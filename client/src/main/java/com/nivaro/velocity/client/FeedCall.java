@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one page of a stream's outcome feed from all partitions. */
 record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, ReadOptions options) {
+    /** Nodes bound a page by its encoded size, but a field of 3 bytes takes about 100 on the heap. */
+    private static final int MAX_PAGE_FIELD_COUNT = 500_000;
+
     /** {@code expiredCounts} has the number of expired outcomes from the cursor to each outcome, and to the page's end. */
     private record PartitionPage(
             int partition, List<DecisionResult> outcomes, List<Timeline> timelines, long[] expiredCounts) {
@@ -95,10 +98,12 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
                 ? Limits.MAX_OUTCOME_FEED_COUNT
                 : Math.min(
                         Math.min(limit, Limits.MAX_OUTCOME_FEED_COUNT), Math.max(32, 2 * limit / getPartitionCount()));
+        int heapLimit =
+                Math.max(1, MAX_PAGE_FIELD_COUNT / getPartitionCount() / Math.max(1, stream.getMaxOutcomeFieldCount()));
         ByteWriter query = new ByteWriter()
                 .writeVarLong(stream.getId())
                 .writeVarLong(skipCount)
-                .writeVarLong(partitionLimit);
+                .writeVarLong(Math.min(partitionLimit, heapLimit));
         if (resolvesTimelines) {
             query.writeBoolean(true);
         }

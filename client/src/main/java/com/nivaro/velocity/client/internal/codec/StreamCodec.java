@@ -71,6 +71,19 @@ public final class StreamCodec {
         return current.stateFields;
     }
 
+    /** Returns the most parameters, mutable fields and state fields that an outcome can have. */
+    public int getMaxOutcomeFieldCount() {
+        SchemaDescriptor.Stream descriptor = current.descriptor;
+        return descriptor.stateFields().size()
+                + (int) descriptor.fields().stream()
+                        .filter(SchemaDescriptor.Field::mutable)
+                        .count()
+                + descriptor.decisions().stream()
+                        .mapToInt(decision -> decision.parameters().size())
+                        .max()
+                        .orElse(0);
+    }
+
     public int getKeyIndex(String keyName) {
         return getIndex(current.keyNames, keyName, ErrorCode.UNKNOWN_KEY_NAME, "key name");
     }
