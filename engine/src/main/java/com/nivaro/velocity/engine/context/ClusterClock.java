@@ -90,14 +90,18 @@ public final class ClusterClock {
 
     /**
      * Discards a zone's sample and returns true if that zone's clock has passed it by more than its age can explain. No
-     * sample expires while both local clocks are stopped.
+     * sample expires while both local clocks are stopped, so it also discards that of the other zone unless that is newer.
      */
     boolean discardOutdatedSample(int zoneIndex, long peerWallMillis) {
         Sample sample = samples[zoneIndex];
         if (sample == null || peerWallMillis - sample.wallMillis <= MAX_SAMPLE_AGE_MILLIS) {
             return false;
         }
-        samples[zoneIndex] = null;
+        for (int index = 0; index < samples.length; index++) {
+            if (requestNumbers[index] <= sample.requestNumber) {
+                samples[index] = null;
+            }
+        }
         return true;
     }
 
