@@ -160,6 +160,11 @@ public final class Coverage {
         return pendingEventCount == 0;
     }
 
+    /** Counts an update that may have been deleted as one more event, so that {@link #hasPassedAllEvents} stays false. */
+    void recordMissedUpdate() {
+        pendingEventCount++;
+    }
+
     /** The backfill has skipped the events that had left the window, and those up to {@code deletedTime}. */
     public void completeBackfill(long logTime, long deletedTime) {
         isBackfilling = false;

@@ -142,14 +142,44 @@ public final class PartitionWindows implements AutoCloseable {
     }
 
     /**
-     * Returns what neither a start nor a backfill needs of the events up to {@code expiredTime}. A backfill pauses while
-     * the disk is full, so it delays deletion by a limited time.
+     * Returns the time up to which no backfill needs the events that have expired. A backfill pauses while the disk is
+     * full, so it delays deletion by a limited time.
      */
-    public RecordExpiry.Stream createExpiry(StreamDefinition stream, long expiredTime, long logTime) {
-        boolean isBackfilling = listCoverages(stream.id()).stream().anyMatch(Coverage::isBackfillingLifetime);
-        long lookupCutoff = isBackfilling
+    public long getLookupCutoff(StreamDefinition stream, long expiredTime, long logTime) {
+        return listCoverages(stream.id()).stream().anyMatch(Coverage::isBackfillingLifetime)
                 ? Math.min(expiredTime, logTime - stream.retentionMillis() - MAX_BACKFILL_DELAY_MILLIS)
                 : expiredTime;
+    }
+
+    /**
+     * Tells the running backfills that a store may have deleted records up to {@code deletedTime}. It deletes the versions
+     * of an event in any order, so a backfill that finds such an event can have missed its updates.
+     */
+    public void recordDeletedTime(int streamId, long deletedTime) {
+        if (getStatistics(streamId).getEarliestTime() > deletedTime) {
+            return;
+        }
+        for (KeyWindows key : listWindows(streamId)) {
+            List<Column> columns = key.getColumns().getColumns();
+            for (int index = 0; index < columns.size(); index++) {
+                Coverage coverage = key.getColumns().findCoverage(index);
+                if (coverage != null
+                        && countsBackfilledEvents(coverage)
+                        && columns.get(index).readsMutableField()) {
+                    coverage.recordMissedUpdate();
+                }
+            }
+        }
+    }
+
+    /** Returns whether the column counts the events that its running backfill takes, and so knows whether retention has deleted any. */
+    public boolean countsBackfilledEvents(Coverage coverage) {
+        return coverage.isBackfillingLifetime() && rules.wasActiveAt(coverage.getAddedOffset());
+    }
+
+    /** Returns what neither a start nor a backfill needs of the events up to {@code expiredTime}. */
+    public RecordExpiry.Stream createExpiry(StreamDefinition stream, long expiredTime, long logTime) {
+        long lookupCutoff = getLookupCutoff(stream, expiredTime, logTime);
         long deletionCutoff = Math.min(lookupCutoff, getReplayCutoff(stream.id(), logTime));
         long retentionMillis = stream.hasRetention() ? stream.retentionMillis() : Long.MAX_VALUE;
         ColumnStore columns = getWindows(stream.id(), 0).getColumns();

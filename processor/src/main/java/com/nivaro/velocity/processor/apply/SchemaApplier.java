@@ -17,8 +17,10 @@ import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Applies a new version of the schema, and the backfill of its aggregates. */
@@ -50,10 +52,14 @@ public final class SchemaApplier {
                     .formatted(version, schema.getRevision(), previous.getRevision()));
         }
         List<Coverage> existing = windows.listCoverages();
+        List<Coverage> running =
+                existing.stream().filter(Coverage::isBackfilling).toList();
+        Set<Integer> changedRetentionStreamIds = new HashSet<>();
         for (StreamDefinition stream : previous.getStreams()) {
             StreamDefinition next = schema.getStreams().get(stream.id());
             if (stream.retentionMillis() != next.retentionMillis()) {
                 progress.getHorizon().retainExpiredTime(stream, progress.getLogTime());
+                changedRetentionStreamIds.add(stream.id());
             }
             if (next.hasRetention() && (!stream.hasRetention() || next.retentionMillis() < stream.retentionMillis())) {
                 progress.getHorizon().recordShortenedRetention(stream.id());
@@ -76,6 +82,12 @@ public final class SchemaApplier {
                 }
                 announceCoverage(key);
             }
+            // Deletion is delayed only from the start of a backfill, and under the current retention.
+            boolean startsBackfill = windows.listCoverages(stream.id()).stream()
+                    .anyMatch(coverage -> coverage.isBackfillingLifetime() && !running.contains(coverage));
+            if (startsBackfill || changedRetentionStreamIds.contains(stream.id())) {
+                windows.recordDeletedTime(stream.id(), getExpiredTime(stream));
+            }
         }
     }
 
@@ -88,11 +100,9 @@ public final class SchemaApplier {
         EventAggregator aggregator = new EventAggregator(stream, components);
         FieldValues values = new FieldValues(stream.fields());
         long logTime = progress.getLogTime();
-        // Such a column counts the events that it takes, and so knows whether retention has deleted any.
         Map<Coverage, Long> fedCounts = new HashMap<>();
         windows.listCoverages(stream.id()).stream()
-                .filter(coverage ->
-                        coverage.isBackfillingLifetime() && windows.getRules().wasActiveAt(coverage.getAddedOffset()))
+                .filter(windows::countsBackfilledEvents)
                 .forEach(coverage -> fedCounts.put(coverage, 0L));
         while (command.readBoolean()) {
             byte[] recordKey = command.readSizedBytes();
@@ -109,6 +119,9 @@ public final class SchemaApplier {
         }
         ScanPosition end = ScanPosition.read(command);
         long passedEventCount = command.readVarLong();
+        if (end.isEnd()) {
+            windows.recordDeletedTime(stream.id(), windows.getLookupCutoff(stream, getExpiredTime(stream), logTime));
+        }
         for (KeyWindows key : windows.listWindows(stream.id())) {
             List<Coverage> advancing = key.getColumns().listCoverages().stream()
                     .filter(continuesHere)
@@ -127,9 +140,13 @@ public final class SchemaApplier {
         }
     }
 
+    private long getExpiredTime(StreamDefinition stream) {
+        return progress.getHorizon().getExpiredTime(stream, progress.getLogTime());
+    }
+
     /** Returns the time up to which the stream's retention may have deleted events. */
     private long findDeletedTime(StreamDefinition stream) {
-        long expiredTime = progress.getHorizon().getExpiredTime(stream, progress.getLogTime());
+        long expiredTime = getExpiredTime(stream);
         return windows.getStatistics(stream.id()).getEarliestTime() <= expiredTime
                 ? expiredTime
                 : EventStatistics.NO_TIME;

@@ -82,6 +82,11 @@ public record TimeSteps(PartitionComponents components) {
         if (time < progress.getLogTime()) {
             listClocks().forEach(clock -> clock.setCompletionTime(KeyWindows.requireValidTime(command.readVarLong())));
             components.windows().listCoverages().forEach(coverage -> coverage.recordRewind(progress.getLogTime()));
+            for (StreamDefinition stream : components.getSchema().getStreams()) {
+                components
+                        .windows()
+                        .recordDeletedTime(stream.id(), getHorizon().getExpiredTime(stream, progress.getLogTime()));
+            }
             components.inputLog().recordRewind();
             progress.getHorizon().rewindTo(time, components.getSchema().hasRetention());
         } else {
