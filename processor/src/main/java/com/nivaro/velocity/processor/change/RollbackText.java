@@ -40,11 +40,32 @@ public final class RollbackText {
         }
         // Rewriting the text could hide such a mistake.
         Schema.parse(earlierText, "the earlier version");
+        // A decision that has been dropped keeps its parameters, which only the texts before that show.
+        for (long firstVersion = getServingVersion(latest); ; firstVersion--) {
+            String text = mergeVersions(earlierText, textByVersion, firstVersion, latest, needsStreamOrder);
+            if (canFollow(text, latest)
+                    || firstVersion == 1
+                    || textByVersion.apply(firstVersion).equals(earlierText)) {
+                return text;
+            }
+        }
+    }
+
+    private static long getServingVersion(Schema latest) {
+        return latest.isPending() ? latest.getRollbackVersion() : latest.getVersion();
+    }
+
+    private static String mergeVersions(
+            String earlierText,
+            LongFunction<String> textByVersion,
+            long firstVersion,
+            Schema latest,
+            boolean needsStreamOrder) {
         Node root = parseYaml(earlierText);
         Node earlierStreams = Objects.requireNonNull(findValue(root, "streams"));
         Node streams = earlierStreams;
-        long servingVersion = latest.isPending() ? latest.getRollbackVersion() : latest.getVersion();
-        for (long version = servingVersion; version <= latest.getVersion(); version++) {
+        long servingVersion = getServingVersion(latest);
+        for (long version = firstVersion; version <= latest.getVersion(); version++) {
             String text = textByVersion.apply(version);
             // A version has every stream and field of those before it.
             streams = text.equals(earlierText) ? earlierStreams : mergeStreams(streams, text, version > servingVersion);

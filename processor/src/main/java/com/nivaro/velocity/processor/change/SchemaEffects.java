@@ -113,7 +113,7 @@ public final class SchemaEffects {
                             && awaited.index() == key.index()
                             && awaited.findAggregate(aggregate.name()) != null);
             boolean lacksEvents = !existing.containsAll(Column.listColumns(aggregate))
-                    || (isAwaited && isReportedIncomplete(key, aggregate));
+                    || (isAwaited && hasIncompleteColumn(key, aggregate));
             if (lacksEvents && hasEvents(stream)) {
                 describeCompletion(qualifyName(stream, key, aggregate), aggregate, stream, isAwaited);
             }
@@ -224,6 +224,14 @@ public final class SchemaEffects {
 
     private boolean hasEvents(StreamDefinition stream) {
         return partitions.isEmpty() || streamReports(stream.id()).anyMatch(report -> report.eventCount() > 0);
+    }
+
+    /** Reports have the present names, and {@code aggregate} can share their columns under another. */
+    private boolean hasIncompleteColumn(KeyDefinition key, AggregateDefinition aggregate) {
+        return Column.listColumns(aggregate).stream()
+                .anyMatch(column -> before.getHistory().listAggregates(key).stream()
+                        .filter(existing -> Column.listColumns(existing).contains(column))
+                        .allMatch(existing -> isReportedIncomplete(key, existing)));
     }
 
     private boolean isReportedIncomplete(KeyDefinition key, AggregateDefinition aggregate) {

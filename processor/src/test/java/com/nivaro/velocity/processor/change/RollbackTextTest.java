@@ -134,6 +134,23 @@ class RollbackTextTest {
     }
 
     @Test
+    void keepsTheParametersOfADecisionThatWasDroppedLater() {
+        List<String> texts = List.of(
+                EARLIER,
+                EARLIER.replace(
+                        "target: key", "target: key\n        parameters: {note: {type: string, optional: true}}"),
+                EARLIER.substring(0, EARLIER.indexOf("    decisions:")));
+        Schema latest = parseLatest(texts.get(1)).parseSuccessor(new SchemaSource(texts.get(2), false), "3.yaml");
+
+        String text = RollbackText.createText(EARLIER, version -> texts.get((int) version - 1), latest);
+
+        Schema restored = latest.parseSuccessor(new SchemaSource(text, true), "rollback");
+        assertThat(restored.getStreams().getFirst().decisions().getFirst().parameters())
+                .extracting(FieldDefinition::name)
+                .containsExactly("note");
+    }
+
+    @Test
     void refusesAVersionWhoseYamlTagInvertedAFilter() {
         String defective = EARLIER.replace("\"!(event.amount < 1)\"", "! event.amount < 1");
 

@@ -99,6 +99,28 @@ class SchemaEffectsTest {
     }
 
     @Test
+    void refusesToAwaitAnIncompleteLifetimeAggregateUnderANewName() {
+        Schema first = Schema.parse(TEMPLATE.formatted("1h"), "1.yaml");
+        String text = TEMPLATE.formatted("lifetime");
+        Schema before = first.parseSuccessor(new SchemaSource(text.replace("spend", "total"), false), "2.yaml");
+        String renamedText = text.replace("spend", "renamed")
+                + "    decisions: {check: {target: key, require: [{condition: aggregates.renamed < 9, reason: high}]}}";
+        Schema after = before.parseSuccessor(new SchemaSource(renamedText, false), "3.yaml");
+        try (TestReplica replica = new TestReplica(first, 0, 1, 1)) {
+            byte[] body = new Requests(first, 0).encodeAppend("e", "c", TIME, Map.of("amount", 1));
+            replica.executeWrite(FrameType.APPEND, body, TIME);
+            ByteWriter entry = TestReplica.beginEntry(TIME);
+            replica.getState().writeSchemaCommand(before, entry);
+            replica.applyEntry(entry, null);
+            SchemaProgress progress =
+                    SchemaProgress.read(replica.executeRead(FrameType.READ_SCHEMA_PROGRESS, new byte[0], TIME));
+
+            assertThatThrownBy(new SchemaEffects(before, after, Set.of(), List.of(progress))::requireAllowed)
+                    .hasMessageContaining("pending for ever");
+        }
+    }
+
+    @Test
     void refusesAggregatesThatExceedTheFreeMemory() {
         SchemaEffects effects = describeEffects("1h", "2h", true, 1);
         effects.checkMemory(2048, 2048);

@@ -1,0 +1,13 @@
+# A version that would stay pending for ever was not refused
+
+**Found** by an independent test of the core.
+
+**Symptom.** One version added a `lifetime` sum without a backfill. The next renamed it, and added a decision that reads it. That was accepted without `--allow-incomplete-aggregates`.
+
+**Cause.** `SchemaEffects` matched existing columns by their computation, but the reports of incomplete aggregates by name.
+
+**Fix.** A column is incomplete if every present aggregate that has it is reported so. This also covers an `avg` that is built on such a sum.
+
+**Test.** `SchemaEffectsTest.refusesToAwaitAnIncompleteLifetimeAggregateUnderANewName` failed before.
+
+**Cost.** None.
