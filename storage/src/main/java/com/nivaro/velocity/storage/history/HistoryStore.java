@@ -15,6 +15,7 @@ import com.nivaro.velocity.storage.history.index.IndexState;
 import com.nivaro.velocity.storage.history.index.RunBuilder;
 import com.nivaro.velocity.storage.history.index.RunIndex;
 import com.nivaro.velocity.storage.history.segment.IndexEntrySink;
+import com.nivaro.velocity.storage.history.segment.RecentBlock;
 import com.nivaro.velocity.storage.history.segment.Segment;
 import com.nivaro.velocity.storage.history.segment.SegmentAppender;
 import com.nivaro.velocity.storage.history.segment.SegmentState;
@@ -129,9 +130,10 @@ public final class HistoryStore implements AutoCloseable {
             long startCount = relocationCount.get();
             List<byte @Nullable []> values = new ArrayList<>(keys.size());
             long readCount = 0;
+            var recent = new RecentBlock();
             try (IndexLookup lookup = index.openLookup()) {
                 for (CandidateCursor candidates : lookup.findCandidates(keys)) {
-                    values.add(findValue(candidates, keys.get(values.size())));
+                    values.add(findValue(candidates, keys.get(values.size()), recent));
                     readCount += candidates.getReadCount() + candidates.getAddressCount();
                 }
             }
@@ -301,11 +303,11 @@ public final class HistoryStore implements AutoCloseable {
         return !state.segments().isLive(address);
     }
 
-    private byte @Nullable [] findValue(CandidateCursor candidates, byte[] key) throws IOException {
+    private byte @Nullable [] findValue(CandidateCursor candidates, byte[] key, RecentBlock recent) throws IOException {
         byte[] value = null;
 
         for (long address; value == null && (address = candidates.readNextAddress()) != RunIndex.NO_ADDRESS; ) {
-            value = segments.findValue(address, key);
+            value = segments.findValue(address, key, recent);
         }
 
         return value;

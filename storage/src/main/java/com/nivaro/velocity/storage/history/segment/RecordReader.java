@@ -25,10 +25,10 @@ final class RecordReader {
         this.state = state;
     }
 
-    byte @Nullable [] findValue(Segment segment, int pageIndex, byte[] key) throws IOException {
+    byte @Nullable [] findValue(Segment segment, int pageIndex, byte[] key, RecentBlock recent) throws IOException {
         KeyProbe probe = new KeyProbe(key);
         try (TextSource texts = context.openTexts(state, segment)) {
-            for (GroupDecoder group : GroupDecoder.openGroups(readGroups(segment, pageIndex, probe), texts)
+            for (GroupDecoder group : GroupDecoder.openGroups(readGroups(segment, pageIndex, probe, recent), texts)
                     .reversed()) {
                 byte[] value = group.findValue(probe);
                 if (value != null) {
@@ -111,14 +111,15 @@ final class RecordReader {
         });
     }
 
-    private ByteReader readGroups(Segment segment, int pageIndex, KeyProbe probe) throws IOException {
+    private ByteReader readGroups(Segment segment, int pageIndex, KeyProbe probe, RecentBlock recent)
+            throws IOException {
         if (segment.isRewritten()) {
             return PackedBlocks.findGroups(context.blocks(), segment, pageIndex);
         }
         // A feed is read in ranges, whose records share blocks.
         Block block = probe.isFeedKey()
                 ? context.blocks().readCachedBlock(segment.file(), pageIndex)
-                : context.blocks().readBlock(segment.file(), pageIndex);
+                : recent.readBlock(context.blocks(), segment.file(), pageIndex);
         return block.openContent();
     }
 

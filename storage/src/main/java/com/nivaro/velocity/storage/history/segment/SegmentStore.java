@@ -155,6 +155,11 @@ public final class SegmentStore implements Closeable {
 
     /** Returns the last version of {@code key} in a block, or null if the block lacks the key or has been dropped. */
     public byte @Nullable [] findValue(long address, byte[] key) throws IOException {
+        return findValue(address, key, new RecentBlock());
+    }
+
+    /** Like {@link #findValue(long, byte[])}, for one of several keys that may share blocks. */
+    public byte @Nullable [] findValue(long address, byte[] key, RecentBlock recent) throws IOException {
         SegmentState state = published;
         Segment segment = state.findSegment(BlockAddress.getSegmentId(address));
         int pageIndex = BlockAddress.getPageIndex(address);
@@ -163,9 +168,9 @@ public final class SegmentStore implements Closeable {
         }
         try {
             return this.<byte @Nullable []>readUnlessDropped(
-                    state, segment, null, records -> records.findValue(segment, pageIndex, key));
+                    state, segment, null, records -> records.findValue(segment, pageIndex, key, recent));
         } catch (RewrittenSegmentException _) {
-            return findValue(address, key);
+            return findValue(address, key, recent);
         }
     }
 

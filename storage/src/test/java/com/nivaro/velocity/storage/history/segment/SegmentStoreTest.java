@@ -12,6 +12,7 @@ import com.nivaro.velocity.storage.history.segment.dictionary.DictionaryState;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -250,6 +251,30 @@ class SegmentStoreTest {
 
         assertThat(fixture.listKeyEvents(0, TestEvents.encodeUuid(123))).hasSize(16);
         assertThat(fixture.store.getReadCount() - readCount).isEqualTo(16);
+    }
+
+    @Test
+    void readsABlockOnceForConsecutiveEvents() throws IOException {
+        fixture.appendRecords(events.createEvents(1000, 0, 500, 1));
+        List<Map.Entry<Long, byte[]>> keysByAddress = new ArrayList<>();
+        fixture.store.scanEvents(
+                0,
+                0,
+                Long.MIN_VALUE,
+                (address, array, keyLength, _) ->
+                        keysByAddress.add(Map.entry(address, Arrays.copyOf(array, keyLength))));
+        long readCount = fixture.store.getReadCount();
+
+        var recent = new RecentBlock();
+        for (Map.Entry<Long, byte[]> entry : keysByAddress) {
+            assertThat(fixture.store.findValue(entry.getKey(), entry.getValue(), recent))
+                    .isEqualTo(fixture.expectedValues.get(ByteBuffer.wrap(entry.getValue())));
+        }
+
+        assertThat(keysByAddress).hasSize(1000);
+        assertThat(fixture.store.getReadCount() - readCount)
+                .isEqualTo(
+                        keysByAddress.stream().map(Map.Entry::getKey).distinct().count());
     }
 
     @Test
