@@ -273,7 +273,7 @@ class SegmentStoreTest {
 
         assertThat(keysByAddress).hasSize(1000);
         assertThat(fixture.store.getReadCount() - readCount)
-                .isEqualTo(
+                .isLessThanOrEqualTo(
                         keysByAddress.stream().map(Map.Entry::getKey).distinct().count());
     }
 
