@@ -10,4 +10,4 @@
 
 **Test.** `RollbackTextTest.keepsTheParametersOfADecisionThatWasDroppedLater` failed before.
 
-**Cost.** None. If the text that it needs has been compacted, the rollback is still refused, and says so.
+**Cost.** None. If the text that it needs has been compacted, the rollback is still refused.

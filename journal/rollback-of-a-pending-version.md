@@ -13,4 +13,5 @@ and a second gave it a retention and another rule. The rollback applied both, an
 
 **Tests.** `RollbackTextTest.keepsNoRangeOfAPendingVersion` and `keepsAStreamOfAPendingVersionAsItServes`; both failed before.
 
-**Cost.** Such a rollback needs the text of every version since the one that serves. If one has been compacted, it is refused, and the operator applies a file instead.
+**Cost.** If the pending version that added a stream or field has been compacted, and a later one has changed it, the rollback is refused, and the operator applies a file instead.
+The first fix refused after any such compaction, which the same test found (`replacesACompactedPendingTextOnlyWithOneThatDeclaresWhatServes` failed with it).

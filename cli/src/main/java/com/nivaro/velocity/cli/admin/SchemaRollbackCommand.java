@@ -44,7 +44,9 @@ final class SchemaRollbackCommand extends SchemaChangeCommand {
         long targetVersion = Objects.requireNonNullElse(version, latest.getRollbackVersion());
         String text = RollbackText.createText(
                 state.getText(targetVersion, VERSION_OPTION),
-                laterVersion -> state.getText(laterVersion, VERSION_OPTION),
+                otherVersion -> otherVersion == latest.getVersion()
+                        ? state.getText(otherVersion, VERSION_OPTION)
+                        : state.sources().get((int) otherVersion - 1).text(),
                 latest);
         if (version == null
                 && !latest.isPending()

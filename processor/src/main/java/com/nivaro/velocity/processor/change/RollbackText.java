@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.DumpSettings;
 import org.snakeyaml.engine.v2.api.LoadSettings;
@@ -30,6 +31,7 @@ public final class RollbackText {
      * newer streams, fields and parameters as they serve, wider ranges that serve, and the stream order that numbered
      * decision ids require.
      *
+     * @param textByVersion returns an empty text for a version that has been compacted, which the latest is not
      * @throws SchemaException if {@code earlierText} has a mistake that release 0.1.0 accepted
      */
     public static String createText(String earlierText, LongFunction<String> textByVersion, Schema latest) {
@@ -40,6 +42,7 @@ public final class RollbackText {
         }
         // Rewriting the text could hide such a mistake.
         Schema.parse(earlierText, "the earlier version");
+        requireServingDeclarations(textByVersion, latest);
         // A decision that has been dropped keeps its parameters, which only the texts before that show.
         for (long firstVersion = getServingVersion(latest); ; firstVersion--) {
             String text = mergeVersions(earlierText, textByVersion, firstVersion, latest, needsStreamOrder);
@@ -48,6 +51,30 @@ public final class RollbackText {
                     || textByVersion.apply(firstVersion).equals(earlierText)) {
                 return text;
             }
+        }
+    }
+
+    /** Without the pending version that added a stream or field, a later one must still declare it as it serves. */
+    private static void requireServingDeclarations(LongFunction<String> textByVersion, Schema latest) {
+        long servingVersion = getServingVersion(latest);
+        if (LongStream.range(servingVersion, latest.getVersion())
+                .mapToObj(textByVersion)
+                .noneMatch(String::isEmpty)) {
+            return;
+        }
+        String firstText = LongStream.rangeClosed(servingVersion, latest.getVersion())
+                .mapToObj(textByVersion)
+                .filter(text -> !text.isEmpty())
+                .findFirst()
+                .orElseThrow();
+        String text = mergeVersions(firstText, textByVersion, servingVersion, latest, false);
+        List<String> changedNames = new SchemaChanges(
+                        latest, latest.parseSuccessor(new SchemaSource(text, false), "rollback"), List.of())
+                .getChanges().stream().map(SchemaChanges.Change::name).toList();
+        if (!changedNames.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "the versions that declare %s as they serve have been compacted; apply a schema file instead"
+                            .formatted(changedNames));
         }
     }
 
@@ -67,8 +94,12 @@ public final class RollbackText {
         long servingVersion = getServingVersion(latest);
         for (long version = firstVersion; version <= latest.getVersion(); version++) {
             String text = textByVersion.apply(version);
-            // A version has every stream and field of those before it.
-            streams = text.equals(earlierText) ? earlierStreams : mergeStreams(streams, text, version > servingVersion);
+            if (text.equals(earlierText)) {
+                // A version has every stream and field of those before it.
+                streams = earlierStreams;
+            } else if (!text.isEmpty()) {
+                streams = mergeStreams(streams, text, version > servingVersion);
+            }
         }
         root = withValue(root, "streams", needsStreamOrder ? sortStreams((MappingNode) streams, latest) : streams);
         // The two texts can use one anchor name for different nodes.

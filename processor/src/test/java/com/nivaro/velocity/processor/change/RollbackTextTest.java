@@ -151,6 +151,20 @@ class RollbackTextTest {
     }
 
     @Test
+    void replacesACompactedPendingTextOnlyWithOneThatDeclaresWhatServes() {
+        String firstText = PENDING.replace("max: 100}", "max: 100}, tip: {type: int, default: 0, max: 5}");
+
+        assertThat(cancelPendingVersions(firstText, firstText.replace("< 2", "< 3"), "")
+                        .getFirst()
+                        .fields()
+                        .getLast()
+                        .max())
+                .isEqualTo(5);
+        assertThatThrownBy(() -> cancelPendingVersions(firstText, firstText.replace("max: 5", "max: 9"), ""))
+                .hasMessageContainingAll("compacted", "charges.tip");
+    }
+
+    @Test
     void refusesAVersionWhoseYamlTagInvertedAFilter() {
         String defective = EARLIER.replace("\"!(event.amount < 1)\"", "! event.amount < 1");
 
@@ -168,9 +182,14 @@ class RollbackTextTest {
     }
 
     private static List<StreamDefinition> cancelPendingVersions(String firstText, String secondText) {
+        return cancelPendingVersions(firstText, secondText, firstText);
+    }
+
+    private static List<StreamDefinition> cancelPendingVersions(
+            String firstText, String secondText, String storedFirstText) {
         Schema latest = parseLatest(firstText).parseSuccessor(new SchemaSource(secondText, false), "3.yaml");
         assertThat(latest.isPending()).isTrue();
-        List<String> texts = List.of(EARLIER, firstText, secondText);
+        List<String> texts = List.of(EARLIER, storedFirstText, secondText);
         String text = RollbackText.createText(EARLIER, version -> texts.get((int) version - 1), latest);
         return latest.parseSuccessor(new SchemaSource(text, true), "rollback").getStreams();
     }
