@@ -6,3 +6,4 @@
 - **Test.** `FeedPageSizeTest` failed before the fix.
 - **Elsewhere.** The answers of HTTP batches [are charged per entry](undercharged-answers.md).
 - **Cost.** Shorter pages once partitions times fields exceeds about 15,000, and smaller steps through expired outcomes from about 2,000.
+- **Run.** With 3,000 integer defaults and 32 callers on a busy machine, 84 of 96 pages were answered, against 4 and 8 before.

@@ -7,3 +7,4 @@
 - **Test.** Both cases of `LargeOutcomesTest` failed before the fix.
 - **Elsewhere.** A plain append stores no defaults, and its deltas are part of its weight.
 - **Cost.** Two checks per decision. No log entry changes.
+- **Run.** On real nodes with a budget of 1 GiB, 4,000 guarded appends with 3,000 defaults of 250 bytes reached a sampled peak of 1,865 MiB before, and 1,330 MiB after. The 6 GB were not reproduced.

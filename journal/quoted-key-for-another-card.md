@@ -19,3 +19,5 @@ No log entry changes. A node of an earlier release still makes no check, so the 
 which put both spellings into one partition and so could not show a check between partitions.
 
 **Cost.** In a cluster that 0.2.0 created, each decision on an event or a key makes one more current read, and needs that partition. A client of 0.2.0 causes two such reads. New clusters and appends are unchanged.
+
+**Run.** On real nodes upgraded from 0.1.0, with TLS, the clients of 0.2.0 and of this release got `identity_conflict` for the other card and a replay for the same one: without credentials, with `hash_key`, and without it, which sends an unrouted `BIND`.

@@ -13,3 +13,4 @@
 - **Cost.** 13 bytes per connection, at most once per millisecond with writes, and once per 50 ms with responses. One more reading of the clock per socket read and write. An earlier client whose socket
   is never empty for a whole timeout gets `overloaded` for current writes too, until the backlog has been read.
 - **What remains.** Without a send time, as over HTTP or from a client of 0.2.0, a node cannot see a delay in the network or in the sender's buffers. `outcome_unknown` still allows a later effect, since a logged write can commit late.
+- **Run.** On real nodes, the clients of this release and of 0.2.0 appended before and after a pause of all nodes, and 0 of 20 timed-out writes were stored. The new client also works with nodes of 0.2.0, which stored all 20.
