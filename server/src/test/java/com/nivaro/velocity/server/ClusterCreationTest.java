@@ -11,6 +11,7 @@ import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.server.creation.FirstSchemaLimitTest;
 import com.nivaro.velocity.server.storage.MetadataFile;
 import java.io.IOException;
 import java.net.URI;
@@ -113,6 +114,15 @@ final class ClusterCreationTest {
         assertWaitsForInitialization("velocity cluster init");
         assertThatThrownBy(() -> initializeCluster(1, TIMEOUT)).hasMessageContaining("as a tag");
         assertWaitsForInitialization("velocity cluster init");
+    }
+
+    @Test
+    void refusesASchemaAboveTheSizeLimit() throws Exception {
+        Files.writeString(directory.resolve("schema.yaml"), FirstSchemaLimitTest.createSchemaText(45));
+        startInBackground(NODE_IDS);
+        assertWaitsForInitialization("velocity cluster init");
+
+        assertThatThrownBy(() -> initializeCluster(1, TIMEOUT)).hasMessageContaining("above the limit of 3145728");
     }
 
     @Test

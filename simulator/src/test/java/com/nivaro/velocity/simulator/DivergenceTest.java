@@ -67,6 +67,21 @@ class DivergenceTest {
     }
 
     @Test
+    void quarantinesAReplicaWithADamagedWindowPageBeforeAnyComparison() {
+        try (Scenario scenario = Scenario.startAtFeatureLevel(featureLevel)) {
+            scenario.append(scenario.createCharge(5));
+
+            scenario.cluster.getDivergences().injectPageDamage(2, 0);
+            scenario.runForMillis(100);
+
+            assertThat(getProblem(scenario, 2)).contains("a window total in its memory is damaged");
+            assertThat(scenario.sendOnce(createRead(scenario, 0), 2)).isInstanceOf(Refusal.class);
+            scenario.runForMillis(2 * DETECTION_MILLIS);
+            assertRebuiltOnce(scenario, 1);
+        }
+    }
+
+    @Test
     void quarantinesBothReplicasUntilTheThirdDecidesAndKeepsOtherPartitionsServing() {
         try (Scenario scenario = Scenario.startAtFeatureLevel(featureLevel)) {
             scenario.cluster.getNode(3).kill();

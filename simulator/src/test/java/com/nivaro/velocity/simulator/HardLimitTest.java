@@ -46,6 +46,25 @@ class HardLimitTest {
         }
     }
 
+    @Test
+    void decidesNoAuthorizationWithItsOwnTimeWhileTheOnlyTwoClocksDisagree() {
+        try (Run run = new Run(1, EngineOptions.DEFAULTS)) {
+            run.cluster.getNode(3).kill();
+            run.scheduler.runFor(2_000 * MILLISECOND);
+            run.cluster.getNode(2).setClockOffsetMillis(-8_000);
+            run.scheduler.runFor(11_000 * MILLISECOND);
+
+            run.eventTimeMillis = Scheduler.toWallMillis(run.scheduler.getNowNanos());
+            run.startAuthorizations(1);
+            run.scheduler.runFor(1_000 * MILLISECOND);
+
+            assertThat(run.outcomes).containsOnlyNulls();
+            assertThat(run.refusalCount).isGreaterThanOrEqualTo(AUTHORIZATION_COUNT);
+            run.cluster.getNode(2).setClockOffsetMillis(0);
+            run.checkOutcomes();
+        }
+    }
+
     /** Frequent checkpoints move the card's state to storage, also while a lookup of it is running. */
     @Property(seed = "3", tries = 30)
     void neverExceedsTheLimitThroughAFailover(@ForAll long seed) {
@@ -96,6 +115,9 @@ class HardLimitTest {
         int entryCount;
         int refusalCount;
 
+        /** 0 for events without a time. */
+        long eventTimeMillis;
+
         Run(long seed, EngineOptions options) {
             random = new SplittableRandom(seed);
             amounts = random.longs(AUTHORIZATION_COUNT, 1, 60).toArray();
@@ -134,9 +156,12 @@ class HardLimitTest {
             ByteWriter frame = new ByteWriter();
             int prefixOffset = FrameType.APPEND.beginFrame(frame);
             frame.writeVarLong(index).writeVarLong(0).writeVarLong(ATTEMPT_TIMEOUT_MILLIS);
-            // Stream 1 with the flag for a decision; then decision 0 without parameters, and field 1.
-            PackedText.write(frame.writeVarLong(1).writeByte(4), "event-" + index);
+            // Stream 1 with the flags for a decision and a time; then decision 0 without parameters, and field 1.
+            PackedText.write(frame.writeVarLong(1).writeByte(eventTimeMillis == 0 ? 4 : 5), "event-" + index);
             PackedText.write(frame, "card");
+            if (eventTimeMillis != 0) {
+                frame.writeVarLong(eventTimeMillis);
+            }
             frame.writeVarLong(0).writeVarLong(0).writeVarLong(2).writeSignedVarLong(amounts[index]);
             frame.endLengthPrefix(prefixOffset);
             cluster.findOwner(0).receiveRequest(0, frame.toByteArray());

@@ -32,6 +32,19 @@ class ClusterClockTest {
     }
 
     @Test
+    void forgetsASampleThatItsZoneHasOutrunWhileBothLocalClocksAreStopped() {
+        addSample(1, 0);
+
+        assertThat(clock.discardOutdatedSample(1, trueMillis + 1_000)).isFalse();
+        advanceMillis(0);
+        assertThat(clock.isKnown()).isTrue();
+
+        assertThat(clock.discardOutdatedSample(1, trueMillis + 1_001)).isTrue();
+        advanceMillis(0);
+        assertThat(clock.isKnown()).isFalse();
+    }
+
+    @Test
     void needsTwoZones() {
         advanceMillis(10_000);
         assertThat(clock.isKnown()).isFalse();

@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class FirstSchemaLimitTest {
+public class FirstSchemaLimitTest {
     @Test
     void refusesASchemaWhoseAliasesExpandBeyondTheLimit() {
         assertThatCode(() -> FirstSchemaLimit.requireWithinLimit(createSchema(5), 1))
@@ -21,17 +21,18 @@ class FirstSchemaLimitTest {
                 .hasMessageContaining("above the limit of 3145728");
     }
 
-    /** Each stream has 300 defaults of 256 bytes. */
     private static Schema createSchema(int aliasCount) {
+        return Schema.parse(createSchemaText(aliasCount), "test");
+    }
+
+    /** Each stream has 300 defaults of 256 bytes. */
+    public static String createSchemaText(int aliasCount) {
         String fields = IntStream.range(0, 300)
                 .mapToObj(index -> "f%s: {type: string, default: %s}".formatted(index, "~z".repeat(128)))
                 .collect(Collectors.joining(", "));
         String aliases = IntStream.range(0, aliasCount)
                 .mapToObj(index -> ", s%s: *stream".formatted(index))
                 .collect(Collectors.joining());
-        return Schema.parse(
-                "streams: {first: &stream {primary_key: card, fields: {card: string, %s}}%s}"
-                        .formatted(fields, aliases),
-                "test");
+        return "streams: {first: &stream {primary_key: card, fields: {card: string, %s}}%s}".formatted(fields, aliases);
     }
 }

@@ -2,17 +2,20 @@ package com.nivaro.velocity.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.client.internal.codec.OutcomeCursor;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.Timeline;
 import com.nivaro.velocity.server.InProcessCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,6 +33,36 @@ class CursorSizeTest {
                 assertThat(cursor.length()).isGreaterThan(32 * 1024);
                 assertThat(readNextCursor(cluster, cursor)).isEqualTo(cursor);
             }
+        }
+    }
+
+    @Test
+    @Tag("extended")
+    void growsByLessThanOneIdPerPartitionAfterADataLoss(@TempDir Path directory) throws IOException {
+        int partitionCount = 48;
+        try (InProcessCluster cluster = new InProcessCluster(directory, "")) {
+            for (int nodeId : InProcessCluster.NODE_IDS) {
+                Path file = cluster.getConfigFile(nodeId);
+                Files.writeString(
+                        file,
+                        Files.readString(file).replace("partition_count: 6", "partition_count: " + partitionCount));
+            }
+            cluster.startAllNodes();
+            int firstLength = readNextCursor(cluster, "").length();
+            cluster.stopAllNodes();
+            for (int nodeId : InProcessCluster.NODE_IDS) {
+                cluster.deleteData(nodeId, "wal");
+                cluster.deleteData(nodeId, "state");
+                cluster.startNode(nodeId);
+            }
+            try (VelocityClient client = cluster.connectClient()) {
+                cluster.acceptDataLoss(client);
+                // A write to every partition follows the start of its timeline.
+                client.markHistory();
+            }
+
+            assertThat(readNextCursor(cluster, "").length() - firstLength)
+                    .isBetween(1, partitionCount * 2 * Long.BYTES);
         }
     }
 

@@ -27,6 +27,7 @@ class HttpProtocolTest {
     private static final long BUDGET_BYTES = 100_000;
     private static final int MAX_CONNECTION_COUNT = 16;
 
+    private final BufferBudget gatewayBudget = new BufferBudget(BUDGET_BYTES, Duration.ofSeconds(60));
     private ServerSocket silentNode;
     private NodeSecurity security;
     private HttpGateway gateway;
@@ -44,7 +45,7 @@ class HttpProtocolTest {
                 security,
                 new MetricsRegistry(),
                 () -> true,
-                new HttpGateway.Limits(new BufferBudget(BUDGET_BYTES, Duration.ofSeconds(60)), MAX_CONNECTION_COUNT));
+                new HttpGateway.Limits(gatewayBudget, MAX_CONNECTION_COUNT));
         http = new RawHttpConnection(gateway.getAddress().getPort());
     }
 
@@ -228,6 +229,15 @@ class HttpProtocolTest {
             assertThat(slow.isClosedByServer()).isTrue();
             InProcessCluster.waitUntil("the budget is released", () -> budget.addBytes(0) == 0);
         }
+    }
+
+    @Test
+    void replacesAResponseOutsideABatchWhileOthersHoldTheBudget() throws IOException {
+        gatewayBudget.addBytes(gatewayBudget.getResponseLimitBytes());
+        http.get("/openapi.json").requireProblem(429, "overloaded", "100000");
+
+        gatewayBudget.addBytes(-gatewayBudget.getResponseLimitBytes());
+        http.get("/openapi.json").requireOk();
     }
 
     @Test

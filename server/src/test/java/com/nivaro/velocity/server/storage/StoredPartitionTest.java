@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.state.ReplicaFlag;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -12,9 +13,15 @@ import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
 import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
 import com.nivaro.velocity.storage.checkpoint.PartitionStore;
+import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.Pipe;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -53,6 +60,46 @@ final class StoredPartitionTest {
                 assertThat(readTotals(restored, logTime)).isEqualTo(readTotals(state, logTime));
                 assertThat(readTotals(restored, logTime + 1)).isEqualTo(readTotals(state, logTime));
             }
+        }
+    }
+
+    @Test
+    void storesTheFlagOfACopyWhenItIsInstalled(@TempDir Path directory) throws Exception {
+        CheckpointOptions options = CheckpointOptions.createUnpaced(1);
+        try (var source = new CheckpointStorage(directory.resolve("source"), options);
+                var target = new CheckpointStorage(directory.resolve("target"), options);
+                PartitionState state = new PartitionState(SCHEMA, 0, 1, 1, null)) {
+            PartitionStore sourceStore = source.openPartition(0);
+            sourceStore.writeCheckpoint(new RecoveryPoint(1, 1, new byte[0]), state.beginCheckpoint());
+            PartitionStore targetStore = target.openPartition(0);
+            transferCheckpoint(sourceStore, targetStore);
+
+            new StoredPartition(0, 1, SCHEMA, targetStore)
+                    .installReceivedCheckpoint(1)
+                    .state()
+                    .close();
+        }
+
+        try (var target = new CheckpointStorage(directory.resolve("target"), options)) {
+            assertThat(target.openPartition(0).getFlagFiles().readFlags()).containsExactly(ReplicaFlag.COPIED);
+        }
+    }
+
+    private static void transferCheckpoint(PartitionStore source, PartitionStore target) throws Exception {
+        Pipe requests = Pipe.open();
+        Pipe responses = Pipe.open();
+        Pacer pacer = new Pacer(Long.MAX_VALUE);
+        try (ExecutorService receiver = Executors.newSingleThreadExecutor();
+                var sourceInput = Channels.newInputStream(requests.source());
+                var sourceOutput = Channels.newOutputStream(responses.sink())) {
+            Future<Boolean> isReceived = receiver.submit(() -> {
+                try (var input = Channels.newInputStream(responses.source());
+                        var output = Channels.newOutputStream(requests.sink())) {
+                    return target.receiveCheckpoint(input, output, 1, pacer);
+                }
+            });
+            source.sendCheckpoint(sourceInput, sourceOutput, pacer);
+            assertThat(isReceived.get()).isTrue();
         }
     }
 

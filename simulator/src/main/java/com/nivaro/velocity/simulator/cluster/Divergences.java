@@ -2,6 +2,9 @@ package com.nivaro.velocity.simulator.cluster;
 
 import com.nivaro.velocity.engine.host.ShardObserver;
 import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.format.StateDigest;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -35,6 +38,29 @@ public final class Divergences implements ShardObserver {
     public void repeatWindowInputs(SimulatedNode node, int partition) {
         PartitionState state = getStateForInjection(node.getId(), partition);
         node.getDisk().getFiles(partition).store.replayWindowChunks(state::replayWindowChunk);
+    }
+
+    /** Makes the replica's next verification of its window pages fail, as a flipped bit in a total does. */
+    public void injectPageDamage(int nodeId, int partition) {
+        getStateForInjection(nodeId, partition).getDigest().setWindows(new StateDigest.WindowAccess() {
+            @Override
+            public void writeProbes(ByteWriter command) {}
+
+            @Override
+            public long hashProbes(ByteReader probes) {
+                return 0;
+            }
+
+            @Override
+            public boolean hasHashedAllKeys() {
+                return false;
+            }
+
+            @Override
+            public boolean verifyNextPages() {
+                return false;
+            }
+        });
     }
 
     private PartitionState getStateForInjection(int nodeId, int partition) {
