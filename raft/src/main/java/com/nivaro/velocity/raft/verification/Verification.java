@@ -36,7 +36,7 @@ public final class Verification {
     private final GenerationExchange generations;
     private final Map<Integer, Peer> peers = new TreeMap<>();
 
-    /** A peer that has been silent for this long is not copied from and, once data loss is accepted, not awaited. */
+    /** A peer that has been silent for this long is not copied from and, if data loss is accepted then, not awaited. */
     private final long answerTimeoutNanos;
 
     /** The end of the log of an owner that has proven this replica to be a learner. */
@@ -46,6 +46,7 @@ public final class Verification {
     private long fenceEpoch;
     private long reachedEpoch;
     private long retransmitNanos;
+    private long proofStartNanos;
     private boolean isDataLossAccepted;
     private boolean isProven;
 
@@ -66,6 +67,7 @@ public final class Verification {
         peers.clear();
         learnerTarget = null;
         fenceEpoch = 0;
+        proofStartNanos = context.activeNanos;
         retransmitNanos = context.activeNanos;
         isDataLossAccepted &= !isProven;
         isProven = false;
@@ -140,6 +142,9 @@ public final class Verification {
     /** Proceeds with the peers that are answering, even if acknowledged entries may be missing from all of them. */
     public void acceptDataLoss() {
         isDataLossAccepted |= !context.isVerified && !context.isMarkerUnconfirmed;
+        if (isDataLossAccepted) {
+            peers.values().removeIf(peer -> !isAnswering(peer));
+        }
     }
 
     public void recordReachedEpoch(long epoch) {
@@ -175,7 +180,10 @@ public final class Verification {
             return context.isHardStateDurable();
         }
         if (isDataLossAccepted) {
-            peers.values().removeIf(peer -> !isAnswering(peer));
+            // Only the operator gives up a log that has been reported and not yet copied.
+            peers.values()
+                    .removeIf(
+                            peer -> !isAnswering(peer) && !peer.latestPosition().isAfter(log.getDurablePosition()));
         }
         if (learnerTarget != null && !learnerTarget.isAfter(log.getDurablePosition())) {
             completeProof(context.getEpoch());
@@ -222,7 +230,9 @@ public final class Verification {
                         && (!peers.containsKey(nodeId)
                                 || ((lacksSource || lacksEvidence()) && !isAnswering(peers.get(nodeId)))))
                 .toList();
-        if (!silentIds.isEmpty() && !(isDataLossAccepted && hasEnoughAnswers())) {
+        boolean areSilentPeersGivenUp =
+                isDataLossAccepted && hasEnoughAnswers() && silentIds.stream().noneMatch(peers::containsKey);
+        if (!silentIds.isEmpty() && !areSilentPeersGivenUp) {
             return ("waiting for nodes %s to verify that this disk is current; if they are permanently lost, run %s, "
                             + "which may lose acknowledged writes")
                     .formatted(silentIds, COMMAND);
@@ -323,7 +333,8 @@ public final class Verification {
     }
 
     private boolean hasEnoughAnswers() {
-        return listSilentVoters().isEmpty() || (isDataLossAccepted && context.activeNanos >= answerTimeoutNanos);
+        return listSilentVoters().isEmpty()
+                || (isDataLossAccepted && context.activeNanos - proofStartNanos >= answerTimeoutNanos);
     }
 
     private List<Integer> listSilentVoters() {
