@@ -89,7 +89,10 @@ record SchemaState(List<SchemaSource> sources, Schema latest, List<SchemaProgres
             return "%s of %s partitions have yet to apply version %s"
                     .formatted(laggingCount, partitions.size(), latest.getVersion());
         }
-        if (reports.stream().allMatch(SchemaReadiness::canSwitch)) {
+        if (reports.stream().allMatch(SchemaReadiness::canSwitch)
+                || (includesBackfill
+                        && latest.isPending()
+                        && partitions.stream().allMatch(SchemaState::isAboutToSwitch))) {
             return "waiting for the metadata group to switch to version " + latest.getVersion();
         }
         if (includesBackfill
@@ -97,6 +100,13 @@ record SchemaState(List<SchemaSource> sources, Schema latest, List<SchemaProgres
             return "waiting for the metadata group to repeat a backfill that accepted data loss has damaged";
         }
         return includesBackfill ? describeBackfill() : null;
+    }
+
+    /** With a guard on a sliding window, an aggregate is still awaited for some seconds after it has become complete. */
+    private static boolean isAboutToSwitch(SchemaProgress partition) {
+        return partition.awaitedAggregates().stream()
+                .allMatch(awaited -> partition.expiries().stream()
+                        .anyMatch(expiry -> awaited.aggregate().completionTime() <= expiry.asOf()));
     }
 
     private Stream<SchemaProgress.Stream> streamReports() {
