@@ -47,10 +47,20 @@ public final class ScorerVerticle extends AbstractVerticle {
 
     private void scoreAuthorization(RoutingContext request) {
         JsonObject authorization = request.body().asJsonObject();
-        Event event = Event.withId(authorization.getString("id"))
-                .with("card", authorization.getString("card"))
-                .with("merchant", authorization.getString("merchant"))
-                .with("amount", authorization.getLong("amount"));
+        // getLong and getString convert any number, which can truncate an amount or drop digits of a card number.
+        if (!(authorization != null
+                && authorization.getValue("id") instanceof String id
+                && authorization.getValue("card") instanceof String card
+                && authorization.getValue("merchant") instanceof String merchant
+                && authorization.getValue("amount") instanceof Number amount
+                && (amount instanceof Integer || amount instanceof Long))) {
+            request.response()
+                    .setStatusCode(400)
+                    .end("id, card and merchant must be strings, and amount a 64-bit integer of cents");
+            return;
+        }
+        Event event =
+                Event.withId(id).with("card", card).with("merchant", merchant).with("amount", amount.longValue());
         // With the context, the handlers run on this verticle's thread and not on the client's I/O thread.
         Future.fromCompletionStage(client.appendAsync("transactions", event), context)
                 .map(charge -> charge.aggregates().getLong("spend_5m"))
