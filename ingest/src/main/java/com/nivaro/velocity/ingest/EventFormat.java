@@ -29,6 +29,7 @@ public final class EventFormat {
     private final List<String> columnNames;
     private final ValueFormat valueFormat;
     private final @Nullable String decision;
+    private final List<String> candidateGuards;
     private final boolean rejectsLateEvents;
 
     /** {@code decision} guards every event, unless it is null. */
@@ -54,6 +55,10 @@ public final class EventFormat {
                         stream.fields().stream().filter(field -> !field.mutable()))
                 .toArray(Field[]::new);
         columnNames = Stream.of(columns).map(Field::name).toList();
+        candidateGuards = stream.decisions().stream()
+                .filter(each -> decision == null && each.parameters().stream().noneMatch(Field::required))
+                .map(SchemaDescriptor.Decision::name)
+                .toList();
         isKey = new boolean[columns.length];
         for (int column = 0; column < columns.length; column++) {
             isKey[column] = column == ID_COLUMN || isKeyField(stream, columns[column]);
@@ -102,6 +107,11 @@ public final class EventFormat {
     /** Returns whether an event that is too late for the decision is rejected, instead of stopping the command. */
     public boolean rejectsLateEvents() {
         return rejectsLateEvents;
+    }
+
+    /** Returns the decisions that an earlier run can have named in {@code --decision}, or none if this run names one. */
+    List<String> getCandidateGuards() {
+        return candidateGuards;
     }
 
     public String getStreamName() {

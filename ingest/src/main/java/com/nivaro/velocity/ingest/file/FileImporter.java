@@ -4,6 +4,7 @@ import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.ingest.AppendPipeline;
 import com.nivaro.velocity.ingest.EventFormat;
+import com.nivaro.velocity.ingest.GuardedDuplicates;
 import com.nivaro.velocity.ingest.IngestCounts;
 import com.nivaro.velocity.ingest.SourcePath;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
@@ -59,7 +60,10 @@ public final class FileImporter {
         this.format = format;
         this.options = options;
         this.listener = listener;
-        pipeline = new AppendPipeline<>(appender, this::rejectRow, listener::reportMessage);
+        pipeline = new AppendPipeline<>(
+                event -> GuardedDuplicates.appendEvent(appender, this.format, event),
+                this::rejectRow,
+                listener::reportMessage);
         if (!format.rejectsLateEvents()) {
             pipeline.stopAtLateEvents(_ -> true, row -> "line " + row.lineNumber);
         }
@@ -75,13 +79,14 @@ public final class FileImporter {
 
     /** Returns once every row has a definite outcome. If reading fails, the rows before the failure have one too. */
     public IngestCounts importRows(InputStream input) throws IOException {
-        RowReader reader = new RowReaders(format, options, listener::reportMessage).openReader(input);
+        RowReaders readers = new RowReaders(format, options, listener::reportMessage);
+        RowReader reader = readers.openReader(input);
         if (!reader.canReadTime()) {
             pipeline.setMissingTimeRemedy("add the column time, or set --column time=NAME");
         }
         try {
             for (long rowCount = 1; reader.advanceRow(); rowCount++) {
-                followSchema(reader);
+                followSchema(readers, reader);
                 ImportedRow row = new ImportedRow(reader);
                 pipeline.addInput(row, row.length, () -> format.createEvent(readValues(reader, row)));
                 if (rowCount % ROWS_PER_POLL == 0) {
@@ -151,12 +156,18 @@ public final class FileImporter {
         return row;
     }
 
-    private void followSchema(RowReader reader) {
+    private void followSchema(RowReaders readers, RowReader reader) throws IOException {
         EventFormat newest = format.withSchema(schema.get());
         if (!newest.equals(format)) {
             format = newest;
             reader.bindColumns(format);
-            listener.reportMessage("from line %s on, %s".formatted(reader.getLineNumber(), format.describeSchema()));
+            String change = "from line %s on, %s".formatted(reader.getLineNumber(), format.describeSchema());
+            try {
+                readers.requireMinorUnits(format);
+            } catch (IllegalArgumentException refusal) {
+                throw new IOException(change + "; " + refusal.getMessage(), refusal);
+            }
+            listener.reportMessage(change);
         }
     }
 

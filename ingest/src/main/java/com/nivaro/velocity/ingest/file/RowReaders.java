@@ -17,18 +17,34 @@ import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Recognizes the format of a file, and refuses one whose first rows show that it would be misread. */
-record RowReaders(EventFormat format, ImportOptions options, Consumer<String> log) {
+final class RowReaders {
     private static final int PREFIX_LENGTH = 64 * 1024;
 
     /** How far to search for a JSON member that {@code --column} names. */
     private static final int MAX_SEARCH_LENGTH = 8 << 20;
 
+    private final EventFormat format;
+    private final ImportOptions options;
+    private final Consumer<String> log;
+
+    /** The first characters of the input that has been opened. */
+    private String sampleText = "";
+
+    private @Nullable CsvHeader sampleHeader;
+
+    RowReaders(EventFormat format, ImportOptions options, Consumer<String> log) {
+        this.format = format;
+        this.options = options;
+        this.log = log;
+    }
+
     RowReader openReader(InputStream input) throws IOException {
         BufferedReader text = decodeText(input);
         String prefix = peekText(text, PREFIX_LENGTH);
         CsvHeader header = findHeader(prefix);
-        List<@Nullable String[]> sampleRows = readSampleRows(createReader(wrapText(prefix), header));
-        format.requireMinorUnits(sampleRows);
+        sampleText = prefix;
+        sampleHeader = header;
+        requireMinorUnits(format);
         if (header == null && !prefix.isBlank() && findMissingMember(prefix) != null) {
             String column = findMissingMember(peekText(text, MAX_SEARCH_LENGTH));
             if (column != null) {
@@ -43,6 +59,13 @@ record RowReaders(EventFormat format, ImportOptions options, Consumer<String> lo
             log.accept("the header is on line %s; the lines above it are skipped".formatted(header.lineNumber()));
         }
         return createReader(text, header);
+    }
+
+    /** Checks the first rows of the opened input under {@code currentFormat}, which may have further columns. */
+    void requireMinorUnits(EventFormat currentFormat) throws IOException {
+        RowReader reader = createReader(wrapText(sampleText), sampleHeader);
+        reader.bindColumns(currentFormat);
+        currentFormat.requireMinorUnits(readSampleRows(reader));
     }
 
     private RowReader createReader(BufferedReader text, @Nullable CsvHeader header) throws IOException {

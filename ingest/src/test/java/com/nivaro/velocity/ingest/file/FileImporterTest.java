@@ -24,6 +24,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.ZoneOffset;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +34,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.assertj.core.util.introspection.FieldSupport;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,6 +67,8 @@ final class FileImporterTest implements FileImporter.Listener {
     private Map<String, String> sourceNames = Map.of();
     private List<String> idColumnNames = List.of();
     private boolean hasQuotes = true;
+    private final List<SchemaDescriptor.Decision> decisions = new ArrayList<>();
+    private @Nullable String decision;
     private Runnable appendCallback = () -> {};
 
     @ParameterizedTest
@@ -456,6 +460,57 @@ final class FileImporterTest implements FileImporter.Listener {
         assertThat(rejections).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "id,card,merchant,amount,fee|1,c,m,1,%s",
+                "{}|{\"id\":1,\"card\":1,\"merchant\":1,\"amount\":1,\"fee\":%s}"
+            })
+    void stopsWhenAnAddedFieldIsInMajorUnits(String firstLine, String row) {
+        appendCallback = () -> {
+            fields.add(new Field("fee", FieldType.INT, false, false));
+            appendCallback = () -> {};
+        };
+        String text = String.join("\n", firstLine, row.formatted("7.5"), row.formatted("7"), row.formatted("7.5"));
+        assertThatThrownBy(() -> createImporter().importRows(openInput(text)))
+                .hasMessageContainingAll("line 3", "--decimals fee=2", "1 applied");
+    }
+
+    @Test
+    void countsARowThatWasStoredWithAGuardAsADuplicate() throws IOException {
+        assertThat(importRefusedRow(new IngestCounts(0, 1, 0, 0), ErrorCode.IDENTITY_CONFLICT, ErrorCode.INVALID_INPUT))
+                .containsExactly("none", "reverse", "authorize");
+    }
+
+    @Test
+    void retriesARowWhoseComparisonWithAGuardHasNoOutcome() throws IOException {
+        assertThat(importRefusedRow(
+                        new IngestCounts(0, 1, 0, 0),
+                        ErrorCode.IDENTITY_CONFLICT,
+                        ErrorCode.OVERLOADED,
+                        ErrorCode.IDENTITY_CONFLICT,
+                        ErrorCode.INVALID_INPUT))
+                .containsExactly("none", "reverse", "none", "reverse", "authorize");
+    }
+
+    @Test
+    void reportsTheConflictOfARowThatMatchesWithNoGuard() throws IOException {
+        importRefusedRow(
+                new IngestCounts(0, 0, 0, 1),
+                ErrorCode.IDENTITY_CONFLICT,
+                ErrorCode.IDENTITY_CONFLICT,
+                ErrorCode.INVALID_INPUT);
+        assertThat(rejections).containsExactly("2: IDENTITY_CONFLICT");
+    }
+
+    @Test
+    void neverReplacesTheDecisionOfAConflictingRow() throws IOException {
+        decision = "authorize";
+        assertThat(importRefusedRow(new IngestCounts(0, 0, 0, 1), ErrorCode.IDENTITY_CONFLICT))
+                .containsExactly("authorize");
+    }
+
     @Override
     public void reportRejection(long lineNumber, VelocityException cause) {
         rejections.add(lineNumber + ": " + cause.getMessage());
@@ -507,6 +562,27 @@ final class FileImporterTest implements FileImporter.Listener {
                 .importRows(openInput(csv));
     }
 
+    /** Answers the attempts of one row with {@code refusals} and then as duplicates, and returns their decisions. */
+    private List<String> importRefusedRow(IngestCounts expectedCounts, ErrorCode... refusals) throws IOException {
+        decisions.add(
+                new SchemaDescriptor.Decision("refund", List.of(new Field("amount", FieldType.INT, true, false))));
+        decisions.add(new SchemaDescriptor.Decision("reverse", List.of()));
+        decisions.add(
+                new SchemaDescriptor.Decision("authorize", List.of(new Field("limit", FieldType.INT, false, false))));
+        ArrayDeque<ErrorCode> remainingRefusals = new ArrayDeque<>(List.of(refusals));
+        List<String> sentDecisions = new ArrayList<>();
+        FileImporter importer = createImporter(event -> {
+            String name = FieldSupport.EXTRACTION.fieldValue("guard.decision", String.class, event);
+            sentDecisions.add(name == null ? "none" : name);
+            ErrorCode code = remainingRefusals.poll();
+            return code == null
+                    ? CompletableFuture.completedFuture(DUPLICATE)
+                    : CompletableFuture.failedFuture(new VelocityException(code, code.name()));
+        });
+        assertThat(importer.importRows(openInput(HEADER + "1,c,m,1"))).isEqualTo(expectedCounts);
+        return sentDecisions;
+    }
+
     private FileImporter createImporter() {
         return createImporter(_ -> {
             appendCallback.run();
@@ -518,7 +594,7 @@ final class FileImporterTest implements FileImporter.Listener {
         return new FileImporter(
                 appender,
                 this::createSchema,
-                new EventFormat(createSchema(), "s", new ValueFormat(times, integers, strings), null),
+                new EventFormat(createSchema(), "s", new ValueFormat(times, integers, strings), decision),
                 new ImportOptions(UTF_8, sourceNames, true, hasQuotes, idColumnNames, 0),
                 this);
     }
@@ -526,6 +602,6 @@ final class FileImporterTest implements FileImporter.Listener {
     private SchemaDescriptor createSchema() {
         return new SchemaDescriptor(
                 fields.size(),
-                List.of(new SchemaDescriptor.Stream("s", List.copyOf(fields), keys, List.of(), List.of())));
+                List.of(new SchemaDescriptor.Stream("s", List.copyOf(fields), keys, List.of(), decisions)));
     }
 }

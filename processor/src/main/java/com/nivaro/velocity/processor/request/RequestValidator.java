@@ -184,13 +184,13 @@ public final class RequestValidator {
 
     /** Reads the decision of an append and its parameters. */
     private DecisionBody readGuard(ByteReader reader, StreamDefinition stream, byte[] eventKey) {
-        components.restoreGuard().requireAcceptance();
         int decisionId = readDecisionId(reader, stream);
         DecisionDefinition decision = stream.decisions().get(decisionId);
         if (decision.target() != DecisionTarget.APPEND) {
             throw createInvalidInput(
                     "decision %s does not have target: append, so an append cannot name it".formatted(decision.name()));
         }
+        components.restoreGuard().requireAcceptance();
         byte[] parameters = reader.readSizedBytes();
         parameterValidators.get(stream.id()).get(decisionId).validateFields(new ByteReader(parameters));
         return DecisionBody.forAppend(eventKey, decisionId, parameters);

@@ -86,6 +86,15 @@ final class BackupRestoreTest {
             assertRefused(
                     ErrorCode.RESTORE_NOT_ACCEPTED,
                     () -> restoredClient.decide(STREAM, PaymentTraffic.createRefund(-1, refunded)));
+            // After a conflict, import and the connector try decisions that may be no guards, and must not stop at
+            // them.
+            assertRefused(
+                    ErrorCode.INVALID_INPUT,
+                    () -> restoredClient.append(
+                            STREAM,
+                            PaymentTraffic.createCharge(refunded)
+                                    .withDecision("refund")
+                                    .withParameter("amount", 1)));
             assertThat(restoredClient.getStatus().problems())
                     .anyMatch(problem -> problem.contains("velocity restore accept"));
 

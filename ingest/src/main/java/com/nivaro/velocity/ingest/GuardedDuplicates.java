@@ -1,0 +1,53 @@
+package com.nivaro.velocity.ingest;
+
+import com.nivaro.velocity.client.AppendResult;
+import com.nivaro.velocity.client.Event;
+import com.nivaro.velocity.client.Futures;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Recognizes an unguarded event that is already stored with a guard. The decision is part of an append's payload, so the
+ * cluster answers with a conflict, and with a duplicate only if the append names that decision again.
+ */
+public final class GuardedDuplicates {
+    /** The refusals that show that the stored event differs, or that the decision cannot be its guard. */
+    private static final Set<ErrorCode> MISMATCH_CODES = Set.of(
+            ErrorCode.IDENTITY_CONFLICT, ErrorCode.INVALID_INPUT, ErrorCode.TOO_LARGE, ErrorCode.UNKNOWN_DECISION);
+
+    private GuardedDuplicates() {}
+
+    /** Appends an event of {@code format}. After a conflict, {@code appender} is also called on the client's I/O thread. */
+    public static CompletableFuture<AppendResult> appendEvent(
+            Function<Event, CompletableFuture<AppendResult>> appender, EventFormat format, Event event) {
+        CompletableFuture<AppendResult> result = appender.apply(event);
+        List<String> decisions = format.getCandidateGuards();
+        return decisions.isEmpty()
+                ? result
+                : result.exceptionallyCompose(failure -> hasCode(failure, Set.of(ErrorCode.IDENTITY_CONFLICT))
+                        ? repeatWithGuards(appender, event, decisions, failure)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private static CompletableFuture<AppendResult> repeatWithGuards(
+            Function<Event, CompletableFuture<AppendResult>> appender,
+            Event event,
+            List<String> decisions,
+            Throwable conflict) {
+        if (decisions.isEmpty()) {
+            return CompletableFuture.failedFuture(conflict);
+        }
+        return appender.apply(event.withDecision(decisions.getFirst()))
+                .exceptionallyCompose(failure -> hasCode(failure, MISMATCH_CODES)
+                        ? repeatWithGuards(appender, event, decisions.subList(1, decisions.size()), conflict)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private static boolean hasCode(Throwable failure, Set<ErrorCode> codes) {
+        return Futures.unwrapFailure(failure) instanceof VelocityException refusal && codes.contains(refusal.getCode());
+    }
+}
