@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Identifies, in a fixed size, the columns with which a consumer group has converted records.
@@ -15,6 +16,9 @@ record ColumnDigest(
         long streamChecksum, int columnCount, long namesChecksum, int initialColumnCount, long schemaVersion) {
     static final String PATTERN = "[0-9a-f]{1,8}\\.[0-9]{1,9}\\.[0-9a-f]{1,8}\\.[0-9]{1,9}\\.[0-9]{1,18}";
 
+    /** Of a group whose offsets were reset, so that any column may have been added after it began. */
+    static final ColumnDigest UNKNOWN = new ColumnDigest(0, 0, 0, 0, 0);
+
     static ColumnDigest fromColumns(String streamName, List<String> columnNames, long schemaVersion) {
         return new ColumnDigest(
                 computeChecksum(streamName),
@@ -24,9 +28,13 @@ record ColumnDigest(
                 schemaVersion);
     }
 
+    static boolean isKnown(@Nullable ColumnDigest digest) {
+        return digest != null && !digest.equals(UNKNOWN);
+    }
+
     /** Keeps the initial column count of {@code earlier}, and if {@code keepsVersion} a higher schema version. */
     ColumnDigest inheritHistory(ColumnDigest earlier, boolean keepsVersion) {
-        return earlier.streamChecksum != streamChecksum
+        return earlier.streamChecksum != streamChecksum && !earlier.equals(UNKNOWN)
                 ? this
                 : new ColumnDigest(
                         streamChecksum,

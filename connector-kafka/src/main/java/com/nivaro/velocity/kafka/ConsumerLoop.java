@@ -1,6 +1,9 @@
 package com.nivaro.velocity.kafka;
 
+import com.nivaro.velocity.client.AppendResult;
+import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.ingest.AppendPipeline;
+import com.nivaro.velocity.ingest.GuardedDuplicates;
 import com.nivaro.velocity.ingest.IngestCounts;
 import com.nivaro.velocity.ingest.RetryPolicy;
 import com.nivaro.velocity.protocol.VelocityException;
@@ -9,6 +12,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -60,7 +64,7 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
         this.drainTimeout = drainTimeout;
         this.log = log;
         rejections = new RejectionLog(log);
-        pipeline = new AppendPipeline<>(destination::appendEvent, this::rejectRecord, log::writeLine);
+        pipeline = new AppendPipeline<>(event -> appendEvent(destination, event), this::rejectRecord, log::writeLine);
         if (!mapping.canReadTime()) {
             pipeline.setMissingTimeRemedy("replace --map time=none with a source of the time");
         }
@@ -183,11 +187,12 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
         return pipeline.getPendingCount() + converter.getPendingCount();
     }
 
+    private CompletableFuture<AppendResult> appendEvent(Destination destination, Event event) {
+        return GuardedDuplicates.appendEvent(destination::appendEvent, converter.getFormat(), event);
+    }
+
     private void rejectRecord(ConsumerRecord<byte[], byte[]> record, VelocityException cause) {
-        if (converter.canConvert(record)) {
-            progress.requireNoLostVersion(
-                    new TopicPartition(record.topic(), record.partition()), record.offset(), cause);
-        }
+        converter.checkRejection(record, cause);
         deadLetters.sendRecord(record, cause);
         rejections.logRejection(record, cause);
     }

@@ -121,6 +121,7 @@ final class ConsumerPositions {
             progress.addPartition(partition, start, topicId, partitionCounts.getOrDefault(partition.topic(), 0));
             seekPartition(partition, start);
         }
+        progress.inheritColumns(partitions, committed.values());
         uninitializedPartitions.clear();
         restartReplacedTopics(topicIds);
         return true;

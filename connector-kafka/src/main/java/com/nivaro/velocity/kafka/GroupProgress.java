@@ -3,6 +3,7 @@ package com.nivaro.velocity.kafka;
 import com.nivaro.velocity.client.Lineage;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -47,6 +48,24 @@ final class GroupProgress {
         uncheckedPartitions.add(partition);
         if (points.isEmpty()) {
             unmarkedOffsets.put(partition, committed);
+            points.setColumns(ColumnDigest.UNKNOWN);
+        }
+    }
+
+    /** Gives each of {@code partitions} that is new or was reset the columns in another of the group's {@code commits}. */
+    void inheritColumns(Set<TopicPartition> partitions, Collection<OffsetAndMetadata> commits) {
+        ColumnDigest groupColumns = commits.stream()
+                .filter(Objects::nonNull)
+                .map(commit -> ResumePoints.parse(commit, "").findColumns())
+                .filter(Objects::nonNull)
+                .filter(ColumnDigest::isKnown)
+                .min(Comparator.comparingInt(ColumnDigest::initialColumnCount))
+                .orElse(null);
+        for (TopicPartition partition : partitions) {
+            ResumePoints points = Objects.requireNonNull(pointsByPartition.get(partition));
+            if (groupColumns != null && !ColumnDigest.isKnown(points.findColumns())) {
+                points.setColumns(groupColumns);
+            }
         }
     }
 
@@ -77,6 +96,7 @@ final class GroupProgress {
             ResumePoints start = ResumePoints.createStart(topicId, 0);
             // The group is older than this topic, so it needs every other partition from offset 0 too.
             start.setPartitionCountIfUnknown(1);
+            start.setColumns(points.findColumns());
             rewindOffsets.put(partition, start.createCommit());
             unmarkedOffsets.remove(partition);
             return start;

@@ -1,9 +1,8 @@
 package com.nivaro.velocity.kafka;
 
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -12,7 +11,7 @@ import org.apache.kafka.common.TopicPartition;
 
 /** The records of consecutive polls, and the offsets that follow them. */
 final class RecordBatch {
-    private final List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+    private final ArrayDeque<ConsumerRecord<byte[], byte[]>> records = new ArrayDeque<>();
     private final Map<TopicPartition, OffsetAndMetadata> nextOffsets = new HashMap<>();
     private long byteCount;
 
@@ -34,8 +33,10 @@ final class RecordBatch {
         return records.isEmpty() && nextOffsets.isEmpty();
     }
 
-    List<ConsumerRecord<byte[], byte[]>> getRecords() {
-        return records;
+    ConsumerRecord<byte[], byte[]> removeFirstRecord() {
+        ConsumerRecord<byte[], byte[]> record = records.remove();
+        byteCount -= DeadLetterWriter.getByteCount(record);
+        return record;
     }
 
     Map<TopicPartition, OffsetAndMetadata> getNextOffsets() {

@@ -1,11 +1,14 @@
 package com.nivaro.velocity.kafka;
 
 import com.nivaro.velocity.ingest.AppendPipeline;
+import com.nivaro.velocity.ingest.EventFormat;
 import com.nivaro.velocity.ingest.RetryPolicy;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.VelocityException;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -29,6 +32,7 @@ final class RecordConverter {
     private final RetryPolicy retries;
     private final ConnectorLog log;
     private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+    private final AddedColumnCheck addedColumns = new AddedColumnCheck();
     private RecordBatch openBatch = new RecordBatch();
     private RecordMapping mapping;
 
@@ -99,7 +103,10 @@ final class RecordConverter {
 
     /** Passes the confirmed batches to the pipeline, in order. Never blocks. */
     void convertBatches() {
-        while (!batches.isEmpty() && batches.getFirst().schema().isDone() && !pipeline.isFull()) {
+        while (!batches.isEmpty()
+                && batches.getFirst().schema().isDone()
+                && !pipeline.isFull()
+                && !isWaitingForProbe()) {
             if (batches.getFirst().schema().isCompletedExceptionally()) {
                 if (retries.isRetryDue()) {
                     retries.recordFailure(batches.getFirst().schema().exceptionNow());
@@ -114,24 +121,25 @@ final class RecordConverter {
                     mapping.getColumnNames(),
                     batch.schema().resultNow().version(),
                     batch.records().getNextOffsets());
-            int initialColumnCount = progress.getInitialColumnCount();
-            batches.remove();
-            for (ConsumerRecord<byte[], byte[]> record : batch.records().getRecords()) {
-                pipeline.addInput(
-                        record,
-                        DeadLetterWriter.getByteCount(record),
-                        () -> mapping.createEvent(record, initialColumnCount));
-            }
-            offsets.addBatch(batch.records().getRecordCount(), batch.records().getNextOffsets());
-            convertedCount += batch.records().getRecordCount();
+            addedColumns.updateColumns(mapping, progress.getInitialColumnCount());
+            convertFirstBatch();
             if (convertedCount >= SOURCE_CHECK_RECORD_COUNT) {
                 logUnseenSources();
             }
         }
     }
 
-    boolean canConvert(ConsumerRecord<byte[], byte[]> record) {
-        return mapping.isValidWithout(record, List.of());
+    EventFormat getFormat() {
+        return mapping.getFormat();
+    }
+
+    /** Throws {@link IllegalStateException} if a change of the schema, and not the record, may have caused the rejection. */
+    void checkRejection(ConsumerRecord<byte[], byte[]> record, VelocityException cause) {
+        if (mapping.isValidWithout(record, List.of())) {
+            progress.requireNoLostVersion(
+                    new TopicPartition(record.topic(), record.partition()), record.offset(), cause);
+        }
+        addedColumns.checkRejection(record, cause);
     }
 
     /** Reports a probably misspelled {@code --map} once. A single record may lack an optional field. */
@@ -143,6 +151,30 @@ final class RecordConverter {
                 log.writeLine("none of %s records has %s; check --map, or end a rare source with '?'"
                         .formatted(convertedCount, sources));
             }
+        }
+    }
+
+    /** A probe is the last input of the pipeline. */
+    private boolean isWaitingForProbe() {
+        return addedColumns.hasProbe() && pipeline.getPendingCount() > 0;
+    }
+
+    /** The records after a probe stay in the batch, and so do its offsets. */
+    private void convertFirstBatch() {
+        RecordBatch batch = batches.getFirst().records();
+        int recordCount = 0;
+        while (batch.getRecordCount() > 0 && !addedColumns.hasProbe()) {
+            ConsumerRecord<byte[], byte[]> record = batch.removeFirstRecord();
+            pipeline.addInput(
+                    record, DeadLetterWriter.getByteCount(record), () -> addedColumns.createEvent(mapping, record));
+            recordCount++;
+        }
+        convertedCount += recordCount;
+        if (batch.getRecordCount() > 0) {
+            offsets.addBatch(recordCount, Map.of());
+        } else {
+            offsets.addBatch(recordCount, batch.getNextOffsets());
+            batches.remove();
         }
     }
 

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +37,6 @@ public final class RecordMapping {
     private final JsonMapping keyMapping;
     private final List<TextSource> textSources = new ArrayList<>();
     private final BitSet seenTextColumns = new BitSet();
-    private final BitSet convertedColumns = new BitSet();
     private final SourcePath timeSource;
 
     private record TextSource(int column, Function<ConsumerRecord<byte[], byte[]>, @Nullable String> reader) {}
@@ -64,6 +62,10 @@ public final class RecordMapping {
 
     public String getStreamName() {
         return format.getStreamName();
+    }
+
+    EventFormat getFormat() {
+        return format;
     }
 
     List<String> getColumnNames() {
@@ -98,6 +100,12 @@ public final class RecordMapping {
 
     /** Throws {@code VelocityException} if the record is invalid. */
     Event createEvent(ConsumerRecord<byte[], byte[]> record) {
+        return format.createEvent(readValues(record));
+    }
+
+    /** Returns the value of each column, or throws {@code VelocityException}. */
+    @Nullable
+    Object[] readValues(ConsumerRecord<byte[], byte[]> record) {
         @Nullable String[] row = format.createRow();
         readJson("value", record.value(), valueMapping, row);
         readJson("key", record.key(), keyMapping, row);
@@ -112,43 +120,12 @@ public final class RecordMapping {
         if (values[TIME_COLUMN] == null && record.timestamp() >= 0 && canReadTime()) {
             values[TIME_COLUMN] = record.timestamp();
         }
-        for (int column = 0; column < values.length; column++) {
-            if (values[column] != null) {
-                convertedColumns.set(column);
-            }
-        }
-        return format.createEvent(values);
+        return values;
     }
 
-    /**
-     * Also throws {@link IllegalStateException} if the record is invalid only in columns from {@code initialColumnCount}
-     * on, which {@code --map} does not name and no record has had a valid value for.
-     */
-    Event createEvent(ConsumerRecord<byte[], byte[]> record, int initialColumnCount) {
-        try {
-            return createEvent(record);
-        } catch (VelocityException rejection) {
-            List<String> addedNames = IntStream.range(
-                            initialColumnCount, getColumnNames().size())
-                    .filter(column -> !convertedColumns.get(column)
-                            && !format.getField(column).required())
-                    .mapToObj(getColumnNames()::get)
-                    .filter(name -> !sources.containsKey(name))
-                    .toList();
-            if (addedNames.isEmpty() || !isValidWithout(record, addedNames)) {
-                throw rejection;
-            }
-            throw new IllegalStateException(
-                    ("record %s-%s@%s: %s. The fields %s were added after the group began, so the member of that name may mean something else;"
-                                    + " give the field a source with --map, such as FIELD=none, or FIELD=value.FIELD to dead-letter such records")
-                            .formatted(
-                                    record.topic(),
-                                    record.partition(),
-                                    record.offset(),
-                                    rejection.getMessage(),
-                                    addedNames),
-                    rejection);
-        }
+    boolean isUnmappedOptionalField(int column) {
+        SchemaDescriptor.Field field = format.getField(column);
+        return column != TIME_COLUMN && !field.required() && !sources.containsKey(field.name());
     }
 
     boolean isValidWithout(ConsumerRecord<byte[], byte[]> record, List<String> columnNames) {

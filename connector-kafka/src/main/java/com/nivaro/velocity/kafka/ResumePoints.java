@@ -28,12 +28,15 @@ final class ResumePoints {
     /** Release 0.2.0 wrote {@code velocity1}, without a topic id. */
     private static final Pattern METADATA = Pattern.compile("(?:velocity1|" + FORMAT
             + " (?<topicId>[\\w-]+)(?:/(?<partitionCount>[0-9]{1,9}))?(?:/(?<columns>" + ColumnDigest.PATTERN
-            + "))?)(?<points>(?: [0-9]{1,18}:[\\w-]+)++)");
+            + "))?)(?<points>(?: [0-9]{1,18}:" + PackedMarks.PREFIX + "?[\\w-]+)++)");
 
     private static final int MAX_POINT_COUNT = 16;
 
-    /** Half of the default of the brokers' {@code offset.metadata.max.bytes}. */
-    private static final int MAX_METADATA_LENGTH = 2_048;
+    /** The default of the brokers' {@code offset.metadata.max.bytes}. */
+    private static final int BROKER_METADATA_LIMIT = 4_096;
+
+    /** Only the oldest and the newest point are kept beyond this. */
+    private static final int MAX_METADATA_LENGTH = BROKER_METADATA_LIMIT / 2;
 
     /** By rising offset. */
     private final List<Point> points = new ArrayList<>();
@@ -48,6 +51,7 @@ final class ResumePoints {
 
     private @Nullable ColumnDigest columns;
 
+    /** {@code mark} is a result of {@link PackedMarks#packMark}. */
     private record Point(long offset, String mark) {}
 
     ResumePoints(String topicId) {
@@ -97,7 +101,7 @@ final class ResumePoints {
         return columns;
     }
 
-    void setColumns(ColumnDigest newColumns) {
+    void setColumns(@Nullable ColumnDigest newColumns) {
         columns = newColumns;
     }
 
@@ -112,15 +116,21 @@ final class ResumePoints {
     /** Does nothing unless {@code offset} is above the last one, whose older mark survives more restores. */
     void addPoint(OffsetAndMetadata offset, String mark) {
         if (points.isEmpty() || offset.offset() > getOffset()) {
-            points.add(new Point(offset.offset(), mark));
+            points.add(new Point(offset.offset(), PackedMarks.packMark(mark)));
             leaderEpoch = offset.leaderEpoch();
         }
         while (points.size() > MAX_POINT_COUNT
-                || (points.size() > 2 && formatMetadata().length() > MAX_METADATA_LENGTH)) {
+                || (points.size() > 2 && formatMetadata(points).length() > MAX_METADATA_LENGTH)) {
             points.remove((int) IntStream.range(1, points.size() - 1)
                     .boxed()
                     .min(Comparator.comparingDouble(this::computeRemovalCost))
                     .orElseThrow());
+        }
+        // If even one point exceeds the default limit, the operator has had to raise it.
+        if (points.size() == 2
+                && formatMetadata(points).length() > BROKER_METADATA_LIMIT
+                && formatMetadata(points.subList(1, 2)).length() <= BROKER_METADATA_LIMIT) {
+            points.removeFirst();
         }
     }
 
@@ -131,18 +141,19 @@ final class ResumePoints {
                 .findFirst()
                 .ifPresent(firstRemoved -> {
                     points.removeIf(point -> point.offset() > end.offset());
-                    addPoint(end, firstRemoved.mark());
+                    addPoint(end, PackedMarks.unpackMark(firstRemoved.mark()));
                     leaderEpoch = end.leaderEpoch();
                 });
     }
 
     /** Removes the points whose records {@code lineage} may lack, and returns whether there was one. */
     boolean removeLostPoints(Lineage lineage) {
-        return points.removeIf(point -> !point.mark().equals(START_MARK) && !lineage.contains(point.mark()));
+        return points.removeIf(
+                point -> !point.mark().equals(START_MARK) && !lineage.contains(PackedMarks.unpackMark(point.mark())));
     }
 
     OffsetAndMetadata createCommit() {
-        return new OffsetAndMetadata(getOffset(), leaderEpoch, formatMetadata());
+        return new OffsetAndMetadata(getOffset(), leaderEpoch, formatMetadata(points));
     }
 
     /** The gap that a removal leaves, relative to its distance from the newest point. */
@@ -151,10 +162,10 @@ final class ResumePoints {
         return (gapEnd - points.get(index - 1).offset()) / (getOffset() - gapEnd + 1.0);
     }
 
-    private String formatMetadata() {
+    private String formatMetadata(List<Point> selectedPoints) {
         String header =
                 FORMAT + " " + topicId + "/" + partitionCount + (columns == null ? "" : "/" + columns.formatText());
-        return points.stream()
+        return selectedPoints.stream()
                 .map(point -> " " + point.offset() + ":" + point.mark())
                 .collect(Collectors.joining("", header, ""));
     }

@@ -15,6 +15,7 @@ import com.nivaro.velocity.ingest.EventFormat;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
+import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -540,6 +542,126 @@ final class ConsumerLoopTest {
         pollRecord(WITH_FEE.formatted("{}"));
         loop.pollRecords();
         assertThat(producer.history()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "INVALID_INPUT|field fee must be at most 100",
+                "INVALID_INPUT|field 'fee' has 360 bytes, outside the limit of 1 to 256",
+                "TOO_LARGE|the event has 18000 bytes, above the limit of 16384"
+            })
+    void stopsBeforeLaterRecordsIfTheClusterRefusesTheMemberOfAnAddedField(ErrorCode code, String message) {
+        acknowledgesDeadLetters = true;
+        commitRecord();
+        for (int run = 0; run < 2; run++) {
+            restartConnector(false, "fee");
+            appends.clear();
+            consumer.addRecord(createRecord(WITH_FEE.formatted(750).getBytes(UTF_8)));
+            pollRecord(WITH_FEE.formatted(7));
+            appends.getFirst().completeExceptionally(new VelocityException(code, message));
+            assertThatThrownBy(loop::pollRecords).hasMessageContainingAll("charges-0@1", "[fee]", "--map");
+            assertThat(appends)
+                    .as("a later record would conflict after --map fee=none")
+                    .hasSize(1);
+        }
+        assertThat(producer.history()).isEmpty();
+        assertThat(committedOffsets).containsEntry(PARTITION, 1L);
+    }
+
+    @Test
+    void keepsCheckingAnAddedFieldAfterARefusalOfAnotherField() {
+        acknowledgesDeadLetters = true;
+        commitRecord();
+        restartConnector(false, "fee");
+        pollRecord(WITH_FEE.formatted(7));
+        appends.getLast().completeExceptionally(EventFormat.createInputError("field fee_count must be at most 9"));
+        assertThatThrownBy(() -> pollRecord(WITH_FEE.formatted("{}"))).hasMessageContainingAll("charges-0@2", "[fee]");
+        assertThat(producer.history()).hasSize(1);
+    }
+
+    @Test
+    void commitsABatchWithTheFirstValueOfAnAddedFieldOnlyWhenAllOfItIsComplete() {
+        acknowledgesDeadLetters = true;
+        commitRecord();
+        restartConnector(false, "fee");
+        consumer.addRecord(createRecord(WITH_FEE.formatted(7).getBytes(UTF_8)));
+        pollRecord(WITH_FEE.formatted(750));
+        appends.get(1).complete(APPLIED);
+        loop.pollRecords();
+        loop.drainAndCommit();
+        assertThat(committedOffsets).containsEntry(PARTITION, 1L);
+        appends.get(2).completeExceptionally(EventFormat.createInputError("field fee must be at most 100"));
+        loop.drainAndCommit();
+        assertThat(producer.history()).hasSize(1);
+        assertThat(committedOffsets).containsEntry(PARTITION, 3L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void checksAnAddedFieldAfterAResetOrAReplacedTopic(boolean isReset) {
+        acknowledgesDeadLetters = true;
+        commitRecord();
+        if (isReset) {
+            commits.put(PARTITION, new OffsetAndMetadata(1));
+        } else {
+            topicId = "second";
+        }
+        // The first run commits without having read a record.
+        restartConnector(false, "fee");
+        restartConnector(false, "fee");
+        assertThatThrownBy(() -> pollRecord(WITH_FEE.formatted("{}"))).hasMessageContainingAll("[fee]", "--map");
+        assertThat(producer.history()).isEmpty();
+    }
+
+    @Test
+    void checksAnAddedFieldInAPartitionThatTheGroupHasNotRead() {
+        commitRecord();
+        loop.prepareClose();
+        consumer.rebalance(List.of());
+        commits.put(new TopicPartition(PARTITION.topic(), 1), commits.remove(PARTITION));
+        setPartitionCount(2);
+        schema = CompletableFuture.completedFuture(
+                RecordMappingTest.createSchema(2, new SchemaDescriptor.Field("fee", FieldType.INT, false, false)));
+        reassignPartition();
+        assertThatThrownBy(() -> pollRecord(WITH_FEE.formatted("{}"))).hasMessageContainingAll("[fee]", "--map");
+    }
+
+    @Test
+    void deadLettersAnInvalidOptionalFieldAfterACommitOfTheEarlierFormat() {
+        acknowledgesDeadLetters = true;
+        commits.put(
+                PARTITION,
+                new OffsetAndMetadata(
+                        7, "velocity1 3:start 7:" + history.markHistory().getMark()));
+        restartConnector(false, "fee");
+        pollRecord(WITH_FEE.formatted("{}"));
+        loop.drainAndCommit();
+        assertThat(producer.history()).hasSize(1);
+    }
+
+    /** After an accepted data loss, each partition continues at a random offset of its second timeline. */
+    @ParameterizedTest
+    @CsvSource({"256, true, 2", "500, false, 2", "500, true, 1"})
+    void fitsACommitInTheBrokersDefaultLimit(int partitionCount, boolean isReset, int expectedPointCount) {
+        Lineage lineage = FakeHistory.createLineage(
+                new Random(1).longs(partitionCount, 1L << 44, (1L << 44) + Timelines.MAX_START_OFFSET));
+        assertThat(PackedMarks.unpackMark(PackedMarks.packMark(lineage.getMark())))
+                .isEqualTo(lineage.getMark());
+        ResumePoints points = new ResumePoints("A".repeat(22));
+        points.setColumns(ColumnDigest.fromColumns("s", FORMAT.getColumnNames(), 1));
+        for (int offset = 0; offset < 5; offset++) {
+            points.addPoint(
+                    new OffsetAndMetadata(offset), offset > 0 || isReset ? lineage.getMark() : ResumePoints.START_MARK);
+        }
+        OffsetAndMetadata commit = points.createCommit();
+        assertThat(commit.metadata().length()).isLessThanOrEqualTo(4_096);
+        assertThat(commit.metadata().split(":", -1)).hasSize(expectedPointCount + 1);
+        ResumePoints parsed = ResumePoints.parse(commit, topicId);
+        assertThat(parsed.removeLostPoints(lineage)).isFalse();
+        assertThat(parsed.createCommit()).isEqualTo(commit);
+        assertThat(parsed.removeLostPoints(history.markHistory())).isTrue();
     }
 
     private void loseRecordWithAddedField() {
