@@ -8,7 +8,7 @@
 
 **Fix.** The Spring Boot scorer turns those coercions off, and the Vert.x scorer checks the type of each member. Both answer 400.
 
-**Test.** `test_scorer` in `distribution/test`.
+**Test.** `test_scorer` in `distribution/test`; it failed for both before.
 
 **Cost.** Both refuse an amount in quotes, and Vert.x a numeric id, card or merchant.
 
