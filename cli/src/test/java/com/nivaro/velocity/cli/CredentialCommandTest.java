@@ -45,6 +45,17 @@ final class CredentialCommandTest {
         assertThat(file).content().startsWith("# reviewed\n");
     }
 
+    /** A link to itself makes {@code stat} fail, as a device error would. */
+    @Test
+    void doesNotReplaceAFileWhoseExistenceIsUnknown() throws IOException {
+        Path file = Files.createSymbolicLink(directory.resolve("credentials"), Path.of("credentials"));
+
+        CommandResult result = runCommand("credential create web *=read", "--file", file);
+
+        assertThat(Files.isSymbolicLink(file)).isTrue();
+        assertThat(result.getError()).contains(file.toString());
+    }
+
     @Test
     void failsAndCreatesNothingWhenOutputIsLost() throws IOException {
         Path file = directory.resolve("credentials");

@@ -3,6 +3,7 @@ package com.nivaro.velocity.cli;
 import static com.nivaro.velocity.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.nivaro.velocity.client.DecisionRequest;
 import com.nivaro.velocity.client.Event;
@@ -152,6 +153,28 @@ class ExamplesTest {
 
         decideAmount("cancel_refund", "last-" + chargeId, chargeId, 1000 + secondCents);
         assertThat(payouts.values().stream().mapToLong(Long::longValue).sum()).isEqualTo(1000 + secondCents);
+    }
+
+    /** A link to itself makes {@code stat} fail, as a device error would. */
+    @Test
+    void refundServiceDoesNotPayAgainWhileItsLedgerIsUnreadable(@TempDir Path stateDirectory) throws IOException {
+        String chargeId = UUID.randomUUID().toString();
+        List<UUID> payoutIds = new ArrayList<>();
+        RefundService service =
+                new RefundService(client, (key, _, _) -> payoutIds.add(key), stateDirectory.resolve("cursor"));
+        client.append(
+                "transactions",
+                Event.withId(chargeId).with("card", "c3").with("merchant", "m3").with("amount", 2500));
+        service.refundCharge("first-" + chargeId, "c3", chargeId, 1000);
+        Path paidFile = stateDirectory.resolve("ledger/" + payoutIds.getFirst() + ".paid");
+        Files.delete(paidFile);
+        Files.createSymbolicLink(paidFile, paidFile);
+
+        Throwable failure = catchThrowable(() -> service.refundCharge("first-" + chargeId, "c3", chargeId, 1000));
+
+        decideAmount("cancel_refund", "last-" + chargeId, chargeId, 1000);
+        assertThat(payoutIds).hasSize(1);
+        assertThat(failure).hasMessageContaining(paidFile.toString());
     }
 
     private static void decideAmount(String decision, String idempotencyKey, String chargeId, long amountCents) {

@@ -1,10 +1,12 @@
 package com.nivaro.velocity.examples;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
@@ -19,11 +21,11 @@ import java.util.UUID;
  */
 record PayoutLedger(Path directory) {
     boolean isStarted(UUID decisionId) {
-        return Files.exists(getFile(decisionId, "attempted")) || isPaid(decisionId);
+        return hasFile(getFile(decisionId, "attempted")) || isPaid(decisionId);
     }
 
     boolean isPaid(UUID decisionId) {
-        return Files.exists(getFile(decisionId, "paid"));
+        return hasFile(getFile(decisionId, "paid"));
     }
 
     /** Returns the amounts of the payouts of {@code charge} that have been made, or may have been. */
@@ -86,6 +88,18 @@ record PayoutLedger(Path directory) {
 
     private Path getFile(UUID decisionId, String state) {
         return directory.resolve(decisionId + "." + state);
+    }
+
+    /** {@link Files#exists} is false after an I/O error too, which would repeat a payout. */
+    private static boolean hasFile(Path file) {
+        try {
+            Files.size(file);
+            return true;
+        } catch (NoSuchFileException absence) {
+            return false;
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
     }
 
     private void createDurably(Path file) throws IOException {

@@ -97,14 +97,17 @@ public final class CredentialCommand {
 
     /** Keeps comments and the file's permissions. The lock keeps a concurrent edit from undoing a revocation. */
     private static void editFile(Path file, Consumer<List<String>> edit, Runnable beforeCommit) throws IOException {
-        boolean exists = Files.exists(file);
+        // Files.exists is false after an I/O error too, and the other credentials would then be dropped.
+        boolean exists = !Files.notExists(file);
         Path target = exists ? file.toRealPath() : file;
         try (FileChannel lockChannel =
                 FileChannel.open(Path.of(target + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             lockChannel.lock();
             Path temporaryFile = Path.of(target + ".tmp");
             List<String> lines = new ArrayList<>(
-                    Files.exists(target) ? TextFiles.readText(target).lines().toList() : List.of());
+                    Files.notExists(target)
+                            ? List.of()
+                            : TextFiles.readText(target).lines().toList());
             edit.accept(lines);
             CredentialEntry.parseFile(String.join("\n", lines), file.toString());
             if (exists) {
