@@ -6,8 +6,10 @@
 
 **Cause.** A dropped decision keeps its parameters, but `RollbackText` looked for them only in the latest text.
 
-**Fix.** While its result cannot follow, it also merges the text of the version before. Streams and fields cannot be dropped, so nothing else has this fault.
+**Fix.** `DroppedParameters` takes the missing parameters from earlier texts, and their ranges from the compiled schema. Streams and fields cannot be dropped, so nothing else has this fault.
 
-**Test.** `RollbackTextTest.keepsTheParametersOfADecisionThatWasDroppedLater` failed before.
+The first fix merged whole earlier texts. Another independent test showed that this revived a replaced retention, which deleted events, and a range that had never served.
 
-**Cost.** None. If the text that it needs has been compacted, the rollback is still refused.
+**Tests.** `RollbackTextTest.keepsTheParametersOfADecisionThatWasDroppedLater` failed before, and `takesOnlyParametersFromVersionsThatNoLongerServe` with the first fix.
+
+**Cost.** None. If every text with a missing parameter has been compacted, the rollback is still refused.

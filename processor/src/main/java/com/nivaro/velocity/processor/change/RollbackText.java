@@ -1,5 +1,14 @@
 package com.nivaro.velocity.processor.change;
 
+import static com.nivaro.velocity.processor.change.YamlNodes.findMember;
+import static com.nivaro.velocity.processor.change.YamlNodes.findValue;
+import static com.nivaro.velocity.processor.change.YamlNodes.formatYaml;
+import static com.nivaro.velocity.processor.change.YamlNodes.getName;
+import static com.nivaro.velocity.processor.change.YamlNodes.listMembers;
+import static com.nivaro.velocity.processor.change.YamlNodes.parseYaml;
+import static com.nivaro.velocity.processor.change.YamlNodes.withMember;
+import static com.nivaro.velocity.processor.change.YamlNodes.withValue;
+
 import com.nivaro.velocity.processor.compiler.SchemaException;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.SchemaSource;
@@ -7,20 +16,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
-import org.snakeyaml.engine.v2.api.DumpSettings;
-import org.snakeyaml.engine.v2.api.LoadSettings;
-import org.snakeyaml.engine.v2.api.lowlevel.Compose;
-import org.snakeyaml.engine.v2.api.lowlevel.Present;
-import org.snakeyaml.engine.v2.api.lowlevel.Serialize;
-import org.snakeyaml.engine.v2.common.Anchor;
 import org.snakeyaml.engine.v2.nodes.MappingNode;
 import org.snakeyaml.engine.v2.nodes.Node;
 import org.snakeyaml.engine.v2.nodes.NodeTuple;
-import org.snakeyaml.engine.v2.nodes.ScalarNode;
 
 /** Writes the schema that restores an earlier version, as far as stored data allows. */
 public final class RollbackText {
@@ -43,15 +43,11 @@ public final class RollbackText {
         // Rewriting the text could hide such a mistake.
         Schema.parse(earlierText, "the earlier version");
         requireServingDeclarations(textByVersion, latest);
-        // A decision that has been dropped keeps its parameters, which only the texts before that show.
-        for (long firstVersion = getServingVersion(latest); ; firstVersion--) {
-            String text = mergeVersions(earlierText, textByVersion, firstVersion, latest, needsStreamOrder);
-            if (canFollow(text, latest)
-                    || firstVersion == 1
-                    || textByVersion.apply(firstVersion).equals(earlierText)) {
-                return text;
-            }
-        }
+        Node root = mergeVersions(earlierText, textByVersion, latest, needsStreamOrder);
+        String text = formatYaml(root);
+        return canFollow(text, latest)
+                ? text
+                : formatYaml(DroppedParameters.addParameters(root, textByVersion, latest));
     }
 
     /** Without the pending version that added a stream or field, a later one must still declare it as it serves. */
@@ -67,7 +63,7 @@ public final class RollbackText {
                 .filter(text -> !text.isEmpty())
                 .findFirst()
                 .orElseThrow();
-        String text = mergeVersions(firstText, textByVersion, servingVersion, latest, false);
+        String text = formatYaml(mergeVersions(firstText, textByVersion, latest, false));
         List<String> changedNames = new SchemaChanges(
                         latest, latest.parseSuccessor(new SchemaSource(text, false), "rollback"), List.of())
                 .getChanges().stream().map(SchemaChanges.Change::name).toList();
@@ -82,17 +78,13 @@ public final class RollbackText {
         return latest.isPending() ? latest.getRollbackVersion() : latest.getVersion();
     }
 
-    private static String mergeVersions(
-            String earlierText,
-            LongFunction<String> textByVersion,
-            long firstVersion,
-            Schema latest,
-            boolean needsStreamOrder) {
+    private static Node mergeVersions(
+            String earlierText, LongFunction<String> textByVersion, Schema latest, boolean needsStreamOrder) {
         Node root = parseYaml(earlierText);
         Node earlierStreams = Objects.requireNonNull(findValue(root, "streams"));
         Node streams = earlierStreams;
         long servingVersion = getServingVersion(latest);
-        for (long version = firstVersion; version <= latest.getVersion(); version++) {
+        for (long version = servingVersion; version <= latest.getVersion(); version++) {
             String text = textByVersion.apply(version);
             if (text.equals(earlierText)) {
                 // A version has every stream and field of those before it.
@@ -101,15 +93,7 @@ public final class RollbackText {
                 streams = mergeStreams(streams, text, version > servingVersion);
             }
         }
-        root = withValue(root, "streams", needsStreamOrder ? sortStreams((MappingNode) streams, latest) : streams);
-        // The two texts can use one anchor name for different nodes.
-        AtomicInteger anchorCount = new AtomicInteger();
-        DumpSettings settings = DumpSettings.builder()
-                .setSplitLines(false)
-                .setAnchorGenerator(_ -> new Anchor("id" + anchorCount.incrementAndGet()))
-                .build();
-        return new Present(settings)
-                .emitToString(new Serialize(settings).serializeOne(root).iterator());
+        return withValue(root, "streams", needsStreamOrder ? sortStreams((MappingNode) streams, latest) : streams);
     }
 
     /** A cluster with numbered decision ids accepts no other stream order once {@code latestText} has that of the ids. */
@@ -180,48 +164,5 @@ public final class RollbackText {
             }
         }
         return withMember(parent, latestSection, fields);
-    }
-
-    private static Node withValue(Node parent, String existingName, Node value) {
-        return withMember(parent, Objects.requireNonNull(findMember(parent, existingName)), value);
-    }
-
-    /** Returns a copy of {@code parent} with {@code value} under the key of {@code member}. Aliases share nodes. */
-    private static Node withMember(Node parent, NodeTuple member, Node value) {
-        if (!(parent instanceof MappingNode mapping)) {
-            return parent;
-        }
-        List<NodeTuple> members = new ArrayList<>(mapping.getValue());
-        int index = members.indexOf(findMember(mapping, getName(member)));
-        if (index < 0) {
-            members.add(new NodeTuple(member.getKeyNode(), value));
-        } else {
-            members.set(index, new NodeTuple(members.get(index).getKeyNode(), value));
-        }
-        return new MappingNode(mapping.getTag(), members, mapping.getFlowStyle());
-    }
-
-    private static @Nullable Node findValue(@Nullable Node parent, String name) {
-        NodeTuple member = findMember(parent, name);
-        return member == null ? null : member.getValueNode();
-    }
-
-    private static @Nullable NodeTuple findMember(@Nullable Node parent, String name) {
-        return listMembers(parent).stream()
-                .filter(member -> getName(member).equals(name))
-                .findFirst()
-                .orElse(null);
-    }
-
-    private static List<NodeTuple> listMembers(@Nullable Node parent) {
-        return parent instanceof MappingNode mapping ? mapping.getValue() : List.of();
-    }
-
-    private static String getName(NodeTuple member) {
-        return ((ScalarNode) member.getKeyNode()).getValue();
-    }
-
-    private static Node parseYaml(String text) {
-        return new Compose(LoadSettings.builder().build()).composeString(text).orElseThrow();
     }
 }

@@ -151,6 +151,33 @@ class RollbackTextTest {
     }
 
     @Test
+    void takesOnlyParametersFromVersionsThatNoLongerServe() {
+        String first = EARLIER.replace("target: key", "target: key\n        parameters: {level: {type: int, max: 5}}");
+        String stream = "  logins: {fields: {user: string}, primary_key: user, retention: 1d}\n";
+        String second = first.replace("max: 5}", "max: 7}, note: {type: string, optional: true}") + stream;
+        String neverServed = second.replace("max: 7", "max: 9").replace("< 1", "< 2");
+        String dropping = first.substring(0, first.indexOf("    decisions:")) + stream.replace("1d", "90d");
+        List<String> texts = List.of(first, second, neverServed, dropping);
+        Schema latest = Schema.parse(first, "1.yaml");
+        for (String text : texts.subList(1, texts.size())) {
+            latest = latest.parseSuccessor(new SchemaSource(text, false), "next.yaml");
+        }
+
+        String text = RollbackText.createText(first, version -> texts.get((int) version - 1), latest);
+
+        List<StreamDefinition> streams =
+                latest.parseSuccessor(new SchemaSource(text, true), "rollback").getStreams();
+        assertThat(streams.getLast().retentionMillis()).isEqualTo(90 * 86_400_000L);
+        assertThat(streams.getFirst()
+                        .decisions()
+                        .getFirst()
+                        .parameters()
+                        .getFirst()
+                        .max())
+                .isEqualTo(7);
+    }
+
+    @Test
     void replacesACompactedPendingTextOnlyWithOneThatDeclaresWhatServes() {
         String firstText = PENDING.replace("max: 100}", "max: 100}, tip: {type: int, default: 0, max: 5}");
 
