@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,6 +70,27 @@ final class NodeCertificateTest {
         }
     }
 
+    @Test
+    void reportsTheExpiryOfItsIssuerBesideAnotherCaWithTheSameSubject() throws IOException {
+        var expiring = new LocalAuthority(Files.createDirectory(directory.resolve("expiring")));
+        runKeytool(expiring, "ca", "-genkeypair -keyalg EC -dname CN=velocity-local-ca -ext bc:c -validity 10");
+        runKeytool(
+                expiring,
+                "ca",
+                "-exportcert -rfc",
+                "-file",
+                expiring.getCaFile().toString());
+        expiring.issueCertificate("node", "127.0.0.1");
+        Path caFile = Files.writeString(
+                directory.resolve("both.pem"),
+                Files.readString(expiring.getCaFile()) + Files.readString(authority.getCaFile()));
+
+        var files = new TlsFiles(expiring.getCertificateFile("node"), expiring.getKeyFile("node"), caFile);
+        try (NodeTls tls = new NodeTls(files, "127.0.0.1")) {
+            assertThat(tls.getRemainingValidity()).isBetween(Duration.ofDays(9), Duration.ofDays(10));
+        }
+    }
+
     /** As replication and the clients inside a node do. */
     private static void connectEngine(String peerCertificateName) {
         SSLEngine serverEngine = authority.createSslContext(peerCertificateName).createSSLEngine();
@@ -109,13 +131,17 @@ final class NodeCertificateTest {
     }
 
     private static void generateKeyPair(String alias, String... options) {
+        runKeytool(authority, alias, "-genkeypair -keyalg EC -signer ca", options);
+    }
+
+    private static void runKeytool(LocalAuthority issuer, String alias, String operation, String... options) {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
                 "-keystore",
-                authority.directory().resolve("authority.p12").toString(),
+                issuer.directory().resolve("authority.p12").toString(),
                 "-alias",
                 alias));
-        command.addAll(List.of("-genkeypair -keyalg EC -signer ca -storepass velocity".split(" ")));
+        command.addAll(List.of((operation + " -storepass velocity").split(" ")));
         command.addAll(List.of(options));
         Programs.runProgram(command.toArray(String[]::new));
     }

@@ -29,7 +29,6 @@ import java.util.stream.Stream;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
 import javax.net.ssl.X509TrustManager;
-import javax.security.auth.x500.X500Principal;
 
 /** Parses and checks certificates and keys. */
 final class Certificates {
@@ -103,9 +102,8 @@ final class Certificates {
 
     /** Returns when {@code chain} stops being accepted: at its first expiry, or at the last of its issuer's versions. */
     static Instant findExpiry(X509Certificate[] chain, X509Certificate[] authorities) {
-        X500Principal issuer = chain[chain.length - 1].getIssuerX500Principal();
         Stream<Instant> issuerExpiry = Arrays.stream(authorities)
-                .filter(authority -> authority.getSubjectX500Principal().equals(issuer))
+                .filter(authority -> isIssuedBy(chain[chain.length - 1], authority))
                 .map(authority -> authority.getNotAfter().toInstant())
                 .max(Comparator.naturalOrder())
                 .stream();
@@ -115,6 +113,16 @@ final class Certificates {
                         issuerExpiry)
                 .min(Comparator.naturalOrder())
                 .orElseThrow();
+    }
+
+    /** A replacement CA often has its predecessor's subject, so only the signature identifies the issuer. */
+    private static boolean isIssuedBy(X509Certificate certificate, X509Certificate authority) {
+        try {
+            certificate.verify(authority.getPublicKey());
+            return authority.getSubjectX500Principal().equals(certificate.getIssuerX500Principal());
+        } catch (GeneralSecurityException _) {
+            return false;
+        }
     }
 
     static void requireHost(X509Certificate certificate, String host) throws CertificateException {
