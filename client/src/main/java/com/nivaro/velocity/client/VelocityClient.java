@@ -253,7 +253,7 @@ public final class VelocityClient implements AutoCloseable {
         return waitFor(this::markHistoryAsync);
     }
 
-    /** Returns the time of the cluster, which does not depend on the clock of this machine. */
+    /** Returns the time of the cluster. This machine's clock limits it only if the node asked reports no cluster time. */
     public CompletableFuture<Instant> readClusterTimeAsync(Duration timeout) {
         return calls.startCall("read_cluster_time", timeout, BackupCalls::readClusterTime);
     }

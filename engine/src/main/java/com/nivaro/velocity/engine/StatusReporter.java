@@ -67,6 +67,7 @@ final class StatusReporter {
                 && replicas.findReplica(partitions.getFirst()) != null
                 && context.clock().isKnown()) {
             counters.put("clock_offset_ms", getClockOffsetMillis());
+            counters.put(ShardStatus.CLUSTER_TIME_MILLIS, context.clock().getTimeMillis());
         }
     }
 

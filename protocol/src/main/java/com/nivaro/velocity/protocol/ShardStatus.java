@@ -15,6 +15,9 @@ public record ShardStatus(List<Replica> replicas, Map<String, Long> counters) {
     /** Starts the problem of an owner that serves as usual, and only reports how far a move is. */
     public static final String MOVE_PROGRESS_PREFIX = "moving to node ";
 
+    /** The counter with a node's estimate of cluster time. One shard reports it, while that time is known. */
+    public static final String CLUSTER_TIME_MILLIS = "cluster_time_ms";
+
     /**
      * One replica of a partition.
      *

@@ -8,6 +8,7 @@ import com.nivaro.velocity.client.internal.codec.ReadHeader;
 import com.nivaro.velocity.client.internal.routing.Request;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.ShardStatus;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.BackupStep;
@@ -16,13 +17,17 @@ import com.nivaro.velocity.protocol.frame.FrameType;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The requests of {@code velocity backup} and {@code velocity restore accept}. */
 public final class BackupCalls {
+    private record ReadTime(int nodeId, long asOf) {}
+
     private BackupCalls() {}
 
     /** Returns the sum of the sizes that the replicas report. Skips the partitions with {@code NO_NODE}. */
@@ -55,11 +60,14 @@ public final class BackupCalls {
                 () -> answers.stream().mapToLong(FutureResults::getResult).sum());
     }
 
-    /** Returns the lowest time of a current read of each partition. An outcome can be looked up in any partition. */
+    /**
+     * Returns the lowest {@code asOf} of a current read of each partition, but at most the cluster time of the node that
+     * answered, because {@code asOf} is log time while that is ahead. An outcome can be looked up in any partition.
+     */
     public static CompletableFuture<Instant> readClusterTime(Call call) {
         ByteWriter query = new ByteWriter();
         FieldCodec.writeKey(query, "the idempotency key", "any");
-        List<CompletableFuture<Long>> reads = IntStream.range(
+        List<CompletableFuture<ReadTime>> reads = IntStream.range(
                         0, call.cluster().getLayout().getPartitionCount())
                 .mapToObj(partition -> call.submitRead(
                         FrameType.READ_OUTCOME,
@@ -67,13 +75,25 @@ public final class BackupCalls {
                         false,
                         query,
                         ReadConstraints.CURRENT,
-                        (answer, answerPartition, nodeId) ->
-                                ReadHeader.read(answer, answerPartition).asOf()))
+                        (answer, answerPartition, nodeId) -> new ReadTime(
+                                nodeId, ReadHeader.read(answer, answerPartition).asOf())))
                 .toList();
         return FutureResults.whenAllDone(
-                reads,
-                () -> Instant.ofEpochMilli(
-                        reads.stream().mapToLong(FutureResults::getResult).min().orElseThrow()));
+                        reads,
+                        () -> reads.stream()
+                                .map(FutureResults::getResult)
+                                .min(Comparator.comparingLong(ReadTime::asOf))
+                                .orElseThrow())
+                .thenCompose(read -> OperatorCalls.getShardStatuses(call, read.nodeId())
+                        .thenApply(statuses -> Instant.ofEpochMilli(Math.min(read.asOf(), getTimeMillis(statuses)))));
+    }
+
+    /** Falls back to the local clock if the node does not know cluster time, or its release does not report it. */
+    private static long getTimeMillis(List<ShardStatus> statuses) {
+        return statuses.stream()
+                .flatMap(status -> Stream.ofNullable(status.counters().get(ShardStatus.CLUSTER_TIME_MILLIS)))
+                .findFirst()
+                .orElseGet(System::currentTimeMillis);
     }
 
     public static CompletableFuture<Optional<Instant>> acceptRestore(Call call) {

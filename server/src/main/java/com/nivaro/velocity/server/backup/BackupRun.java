@@ -143,6 +143,7 @@ public final class BackupRun {
         runStep(ticket, BackupStep.END_DELIVERIES, nodeIds);
         MetadataState metadata = getResult(client.getMetadataAsync());
         Instant cutTime = getResult(client.readClusterTimeAsync(stepTimeout));
+        long commandTimeMillis = System.currentTimeMillis();
         runStep(ticket, BackupStep.END_WRITES, nodeIds);
         long totalBytes = runStep(ticket, BackupStep.END_BINDINGS, nodeIds);
         requireNoLaterRevision(metadata.schemas(), nodeIds);
@@ -161,13 +162,15 @@ public final class BackupRun {
         } finally {
             copiedBytes += download.getCopiedBytes();
         }
+        BackupSettings settings = BackupSettings.decode(results.getFirst().settings())
+                .withMetadata(metadata)
+                .withCommandTime(commandTimeMillis);
         var catalog = new BackupCatalog(
                 layout.getClusterId(),
                 target.findNextSequence(),
-                cutTime,
-                BackupSettings.decode(results.getFirst().settings())
-                        .withMetadata(metadata)
-                        .encode(),
+                // The settings of the first level have no field for commandTimeMillis.
+                settings.isSecondLevel() ? cutTime : settings.computeLostSince(cutTime),
+                settings.encode(),
                 results.stream().map(BackupReceiver.Result::files).toList());
         target.commitBackup(catalog);
         reportBackup(cutTime);

@@ -10,6 +10,7 @@ import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.server.config.ConfigException;
 import com.nivaro.velocity.server.config.NodeConfig;
+import java.time.Instant;
 import java.util.List;
 
 /**
@@ -17,15 +18,26 @@ import java.util.List;
  *
  * @param isSecondLevel whether the cluster had that feature level; otherwise release 0.2.0 can read the settings
  * @param hasNumberedDecisionIds see {@link RestoreOrigin}; always true at the first level
+ * @param commandTimeMillis the wall clock of the command's machine at the cut; {@code Long.MAX_VALUE} at the first level
  */
 public record BackupSettings(
-        long secretFingerprint, List<SchemaSource> schemas, boolean isSecondLevel, boolean hasNumberedDecisionIds) {
+        long secretFingerprint,
+        List<SchemaSource> schemas,
+        boolean isSecondLevel,
+        boolean hasNumberedDecisionIds,
+        long commandTimeMillis) {
     private static final int FORMAT_VERSION = 2;
     private static final int SECOND_LEVEL_FORMAT_VERSION = 3;
 
     /** Returns the settings that a node sends. {@link #withMetadata} completes them. */
     public BackupSettings(long secretFingerprint, List<SchemaSource> schemas) {
         this(secretFingerprint, schemas, false, true);
+    }
+
+    /** Returns settings without a {@code commandTimeMillis}. */
+    public BackupSettings(
+            long secretFingerprint, List<SchemaSource> schemas, boolean isSecondLevel, boolean hasNumberedDecisionIds) {
+        this(secretFingerprint, schemas, isSecondLevel, hasNumberedDecisionIds, Long.MAX_VALUE);
     }
 
     public static BackupSettings decode(byte[] encoded) {
@@ -39,7 +51,8 @@ public record BackupSettings(
                 reader.readLong(),
                 reader.readList(SchemaSource::read),
                 version == SECOND_LEVEL_FORMAT_VERSION,
-                version == FORMAT_VERSION || reader.readBoolean());
+                version == FORMAT_VERSION || reader.readBoolean(),
+                version == FORMAT_VERSION ? Long.MAX_VALUE : reader.readLong());
         reader.requireEnd();
         if (settings.schemas.isEmpty()) {
             throw new MalformedDataException("the backup's settings have no schema");
@@ -58,7 +71,20 @@ public record BackupSettings(
     }
 
     public BackupSettings withSchemas(List<SchemaSource> newSchemas) {
-        return new BackupSettings(secretFingerprint, newSchemas, isSecondLevel, hasNumberedDecisionIds);
+        return new BackupSettings(
+                secretFingerprint, newSchemas, isSecondLevel, hasNumberedDecisionIds, commandTimeMillis);
+    }
+
+    BackupSettings withCommandTime(long timeMillis) {
+        return new BackupSettings(secretFingerprint, schemas, isSecondLevel, hasNumberedDecisionIds, timeMillis);
+    }
+
+    /**
+     * Returns the earlier of {@code cutTime} and {@code commandTimeMillis}. If the cluster's clocks were fast at the cut,
+     * writes that follow their correction precede {@code cutTime}.
+     */
+    public Instant computeLostSince(Instant cutTime) {
+        return Instant.ofEpochMilli(Math.min(cutTime.toEpochMilli(), commandTimeMillis));
     }
 
     public BackupSettings withMetadata(MetadataState state) {
@@ -85,7 +111,7 @@ public record BackupSettings(
                 .writeLong(secretFingerprint)
                 .writeList(schemas, SchemaSource::write);
         if (isSecondLevel) {
-            writer.writeBoolean(hasNumberedDecisionIds);
+            writer.writeBoolean(hasNumberedDecisionIds).writeLong(commandTimeMillis);
         }
         return writer.toByteArray();
     }

@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -49,26 +48,24 @@ public record NodeCalls(NodeHello hello, @Nullable NodeTls tls) {
     }
 
     public MetadataState fetchState(NodeAddress node) {
-        return sendRequest(node, Hello.Role.METADATA_COPY, _ -> {}, FETCH_TIMEOUT_MILLIS, MetadataState::read);
+        ByteWriter frame = hello.createFrame(new Hello(Hello.Role.METADATA_COPY, 0), node.id());
+        return sendRequest(node, frame, FETCH_TIMEOUT_MILLIS, MetadataState::read);
     }
 
     /** Returns the incarnation of {@code node}, which is empty. */
     public long sendStep(NodeAddress node, FoundingStep step) {
-        return sendRequest(node, Hello.Role.FOUNDING, step::write, STEP_TIMEOUT_MILLIS, ByteReader::readLong);
+        ByteWriter frame = step.belongsToRestore()
+                ? hello.createRestoreFrame(node.id(), step::write)
+                : hello.createFrame(new Hello(Hello.Role.FOUNDING, 0), node.id(), step::write);
+        return sendRequest(node, frame, STEP_TIMEOUT_MILLIS, ByteReader::readLong);
     }
 
     private <T> T sendRequest(
-            NodeAddress node,
-            Hello.Role role,
-            Consumer<ByteWriter> bodyEncoder,
-            int timeoutMillis,
-            Function<ByteReader, T> answerDecoder) {
+            NodeAddress node, ByteWriter frame, int timeoutMillis, Function<ByteReader, T> answerDecoder) {
         InetSocketAddress address = new InetSocketAddress(node.host(), node.port());
         try (SocketChannel channel = SocketChannel.open()) {
             Socket socket = NodeSocket.connectChannel(channel, address, node, tls, timeoutMillis);
-            socket.getOutputStream()
-                    .write(hello.createFrame(new Hello(role, 0), node.id(), bodyEncoder)
-                            .toByteArray());
+            socket.getOutputStream().write(frame.toByteArray());
             ByteReader answer = NodeSocket.readFrame(socket.getInputStream(), MAX_ANSWER_BYTES);
             return answerDecoder.apply(Responses.readHelloAnswer(answer));
         } catch (IOException | MalformedDataException failure) {

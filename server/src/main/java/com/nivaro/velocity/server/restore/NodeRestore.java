@@ -103,8 +103,11 @@ public final class NodeRestore {
      * cluster whose own restore was never accepted.
      */
     public Instant getLostSince() {
-        return Instant.ofEpochMilli(
-                Math.min(lostSinceMillis.get(), catalog.cutTime().toEpochMilli()));
+        return Instant.ofEpochMilli(Math.min(lostSinceMillis.get(), computeCutMillis()));
+    }
+
+    private long computeCutMillis() {
+        return settings.computeLostSince(catalog.cutTime()).toEpochMilli();
     }
 
     public BackupSummary getSummary() {
@@ -201,7 +204,7 @@ public final class NodeRestore {
         try (PartitionState state = checkpoint.state()) {
             var replay = new BackupEntries.Replay(state, point.index());
             source.readEntries(catalog, partition, replay::replayChunk);
-            replay.markRestored(catalog.clusterId(), catalog.cutTime().toEpochMilli());
+            replay.markRestored(catalog.clusterId(), computeCutMillis());
             lostSinceMillis.accumulateAndGet(state.getLostSinceMillis(), Math::min);
             // The empty configuration replaces the members of the old cluster by the initial voters of the new one.
             var restoredPoint = new RecoveryPoint(
@@ -245,9 +248,11 @@ public final class NodeRestore {
         var checkpoints = new NodeRecovery.Checkpoints(partitions, Map.of());
         MetadataSnapshot metadata = writeMetadata(config, directory);
         Path marker = MarkerFile.getPath(config.layout().getClusterId(), config.nodeId());
-        // Opening the log creates a marker.
-        boolean hasRun = Files.exists(marker);
-        try (WriteAheadLog log = NodeRecovery.openLog(config, directory.getLogDirectory(), checkpoints, metadata)) {
+        // The node's marker shows that it has run, so a restore must not create it, even if it is interrupted.
+        Path temporaryMarker = Path.of(marker + ".restoring");
+        Files.deleteIfExists(temporaryMarker);
+        try (WriteAheadLog log =
+                NodeRecovery.openLog(config, directory.getLogDirectory(), temporaryMarker, checkpoints, metadata)) {
             ShardLog shard = log.openShard(Runnable::run, () -> {});
             partitions.forEach((partition, stored) -> RestoredReplicas.initializeLog(
                     shard.openPartition(partition),
@@ -256,15 +261,14 @@ public final class NodeRestore {
                 shard.openPartition(ClusterLayout.METADATA_PARTITION).saveHardState(FoundingReplicas.encodeHardState());
             }
             shard.submitBatch();
+        } finally {
+            Files.deleteIfExists(temporaryMarker);
         }
         // The node compares its disk with those of its peers, which may still run the incarnation that it was in.
-        if (hasRun) {
+        if (Files.exists(marker)) {
             MarkerFile.clearContent(marker);
-        } else {
-            Files.deleteIfExists(marker);
-            if (new RestoredMap(config).hasProposal()) {
-                new RestoreMarker(config).createFile();
-            }
+        } else if (new RestoredMap(config).hasProposal()) {
+            new RestoreMarker(config).createFile();
         }
     }
 }

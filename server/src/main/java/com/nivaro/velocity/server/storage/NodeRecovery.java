@@ -104,8 +104,12 @@ public final class NodeRecovery {
     }
 
     public static WriteAheadLog openLog(
-            NodeConfig config, Path directory, Checkpoints checkpoints, MetadataSnapshot metadata) throws IOException {
-        return openLog(config, directory, listPositions(config, checkpoints, metadata));
+            NodeConfig config, Path directory, Path markerPath, Checkpoints checkpoints, MetadataSnapshot metadata)
+            throws IOException {
+        return WriteAheadLog.open(
+                createLogOptions(config, directory, markerPath),
+                listPositions(config, checkpoints, metadata),
+                FatalErrors::haltProcess);
     }
 
     /** Opens the log of the groups in {@code positions}, which holds the position of each one's checkpoint. */
@@ -165,9 +169,14 @@ public final class NodeRecovery {
     }
 
     private static WalOptions createLogOptions(NodeConfig config, Path directory) {
+        return createLogOptions(
+                config, directory, MarkerFile.getPath(config.layout().getClusterId(), config.nodeId()));
+    }
+
+    private static WalOptions createLogOptions(NodeConfig config, Path directory, Path markerPath) {
         return new WalOptions(
                 directory,
-                MarkerFile.getPath(config.layout().getClusterId(), config.nodeId()),
+                markerPath,
                 WalOptions.DEFAULT_SEGMENT_BYTES,
                 config.walSizeLimitBytes(),
                 LogMemory.getRecoveryBytes());

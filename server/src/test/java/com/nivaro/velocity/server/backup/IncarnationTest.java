@@ -2,6 +2,7 @@ package com.nivaro.velocity.server.backup;
 
 import static com.nivaro.velocity.server.backup.PaymentTraffic.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -116,6 +117,47 @@ final class IncarnationTest {
                 }
                 assertRefused(ErrorCode.INCOMPATIBLE, () -> firstClient.read(STREAM, "card", "card-0"));
             }
+        }
+    }
+
+    @Test
+    void startsRestoredNodesWhoseSchemaFilesDiffer() throws Exception {
+        Path backups = createBackup();
+        Path restored = Files.createDirectory(directory.resolve("restored"));
+        try (var cluster = new InProcessCluster(
+                restored, "", new StoredBackups(backups).openBackup(null).createClusterId())) {
+            cluster.disableFounding();
+            String schemaText = Files.readString(restored.resolve("schema.yaml"));
+            Files.writeString(restored.resolve("other.yaml"), schemaText.replace(STREAM + ":", "other_stream:"));
+            Path configFile = cluster.getConfigFile(1);
+            Files.writeString(configFile, Files.readString(configFile).replace("schema.yaml", "other.yaml"));
+            restoreNodes(cluster, backups, List.of(1, 2));
+            startNodes(cluster, List.of(1, 2));
+            try (VelocityClient client = cluster.connectClient()) {
+                assertThat(client.getMetadata().schemas().getLast().text()).isEqualTo(schemaText);
+                new FeedConsumer().assertNextOutcomes(client, 0, 20);
+            }
+        }
+    }
+
+    @Test
+    void foundsAnIncarnationWithTwoZonesAfterAFailedRestoreIsRepeated() throws Exception {
+        Path backups = createBackup();
+        Path restored = Files.createDirectory(directory.resolve("restored"));
+        try (var cluster = new InProcessCluster(
+                restored, "", new StoredBackups(backups).openBackup(null).createClusterId())) {
+            // A directory at this path fails the creation of the first segment, as a full disk does.
+            Path segmentFile = restored.resolve("data-2/wal/zeroing.tmp");
+            assertThatThrownBy(() -> new StoredBackups(backups)
+                            .openBackup(null)
+                            .restoreNode(
+                                    cluster.loadConfig(2),
+                                    _ -> assertThatCode(() -> Files.createDirectories(segmentFile.resolve("child")))
+                                            .doesNotThrowAnyException()))
+                    .hasMessageContaining(segmentFile.toString());
+
+            restoreNodes(cluster, backups, List.of(1, 2));
+            assertThat(canFoundIncarnation(cluster, List.of(1, 2))).isTrue();
         }
     }
 

@@ -44,15 +44,28 @@ public final class NodeHello {
 
     /** As {@link #createFrame(Hello, int)}, with a request at the end of the frame. */
     public ByteWriter createFrame(Hello hello, int targetNodeId, Consumer<ByteWriter> requestEncoder) {
+        return createFrame(hello, targetNodeId, computeInitialMembersChecksum(), requestEncoder);
+    }
+
+    private ByteWriter createFrame(Hello hello, int targetNodeId, int checksum, Consumer<ByteWriter> requestEncoder) {
         ByteWriter writer = new ByteWriter();
         int prefixOffset = FrameType.HELLO.beginFrame(writer);
         hello.write(writer);
         writer.writeVarLong(config.nodeId()).writeVarLong(targetNodeId).writeSizedBytes(fingerprint);
-        config.environment().supportedLevels().write(writer.writeInt(computeInitialMembersChecksum()));
+        config.environment().supportedLevels().write(writer.writeInt(checksum));
         view.getState().featureLevels().write(writer);
         requestEncoder.accept(writer);
         writer.endLengthPrefix(prefixOffset);
         return writer;
+    }
+
+    /** Returns a {@code FOUNDING} frame whose checksum omits the configured schema, which a restore does not use. */
+    public ByteWriter createRestoreFrame(int targetNodeId, Consumer<ByteWriter> requestEncoder) {
+        return createFrame(
+                new Hello(Hello.Role.FOUNDING, 0),
+                targetNodeId,
+                view.getState().initialMembersChecksum(),
+                requestEncoder);
     }
 
     /** Throws {@link MalformedDataException}, with the other node's reason, unless {@code answer} accepts. */
@@ -99,7 +112,7 @@ public final class NodeHello {
                             ? "node %s has been removed from the cluster".formatted(senderId)
                             : "node %s is not in the cluster; add it with `velocity node add`".formatted(senderId));
         }
-        if (frame.readInt() != computeInitialMembersChecksum() && role != Hello.Role.METADATA_COPY) {
+        if (!acceptsChecksum(role, frame.readInt())) {
             throw new VelocityException(
                     ErrorCode.INCOMPATIBLE,
                     ("nodes %s and %s differ in the node ids, zones or schema that they first started with, or stem from different runs of `velocity cluster init`; "
@@ -121,6 +134,12 @@ public final class NodeHello {
         if (levels.requiredLevel() > range.maxLevel()) {
             throw new VelocityException(ErrorCode.INCOMPATIBLE, range.describeMismatch(nodeId, levels));
         }
+    }
+
+    private boolean acceptsChecksum(Hello.Role role, int checksum) {
+        return role == Hello.Role.METADATA_COPY
+                || checksum == computeInitialMembersChecksum()
+                || (role == Hello.Role.FOUNDING && checksum == view.getState().initialMembersChecksum());
     }
 
     private int computeInitialMembersChecksum() {
