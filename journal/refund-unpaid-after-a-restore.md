@@ -12,3 +12,6 @@ But the service forgot the second approval, and skipped the repeated one as paid
 **Test.** `ExamplesTest.refundServicePaysAnApprovalThatALostRefundHadDisplaced`; its three cases failed before.
 
 **Cost.** Two directory reads for a replayed approval. The rest of a partial payout has a key that is derived from the decision id.
+
+**Not a bug.** An independent test of this fix gave a new charge the id of an expired one, and its refund was not paid. The provider knows a charge only by that id, and would have refunded the old charge twice.
+The service now reports each amount that waits, and its page states that ids must be unique.

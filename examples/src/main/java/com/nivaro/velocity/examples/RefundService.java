@@ -130,6 +130,9 @@ public final class RefundService {
                         ? payoutId
                         : UUID.nameUUIDFromBytes(payoutId.toString().getBytes(StandardCharsets.UTF_8));
                 ledger.recordDeferral(charge, deferredId, unpaid.getValue() - amountCents);
+                System.err.printf(
+                        "service: %s cents of %s wait until the charge's refunded exceeds its payouts%n",
+                        unpaid.getValue() - amountCents, payoutId);
             }
             if (amountCents > 0) {
                 ledger.recordAmount(charge, payoutId, amountCents);

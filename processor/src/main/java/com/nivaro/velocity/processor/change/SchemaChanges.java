@@ -62,6 +62,9 @@ public final class SchemaChanges {
         for (int id = 0; id < after.decisions().size(); id++) {
             DecisionDefinition decision = after.decisions().get(id);
             DecisionDefinition previous = findElement(before.decisions(), id);
+            if (previous != null && previous.hasSameCompiledForm(decision)) {
+                continue;
+            }
             addDifference(
                     "decision",
                     after.name() + "." + decision.name(),

@@ -4,6 +4,8 @@ import com.nivaro.velocity.processor.expression.Evaluator;
 import com.nivaro.velocity.processor.expression.Expression;
 import com.nivaro.velocity.processor.expression.Member;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -70,6 +72,22 @@ public record DecisionDefinition(
                 declineUpdates,
                 fingerprint,
                 isDropped);
+    }
+
+    /** The fingerprint of a served decision lacks the parameters that a pending version has added. */
+    public DecisionDefinition withoutFingerprint() {
+        return new DecisionDefinition(
+                name, target, parameters, requirements, eventUpdates, stateUpdates, declineUpdates, 0, isDropped);
+    }
+
+    public boolean hasSameCompiledForm(DecisionDefinition other) {
+        return Arrays.equals(encodeWithoutFingerprint(), other.encodeWithoutFingerprint());
+    }
+
+    private byte[] encodeWithoutFingerprint() {
+        ByteWriter writer = new ByteWriter();
+        DecisionCodec.writeDecision(withoutFingerprint(), writer);
+        return writer.toByteArray();
     }
 
     public DecisionDefinition toDropped() {

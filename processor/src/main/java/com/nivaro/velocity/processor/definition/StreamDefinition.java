@@ -39,6 +39,13 @@ public record StreamDefinition(
         return retentionMillis != NO_RETENTION;
     }
 
+    public StreamDefinition withoutFingerprints() {
+        List<DecisionDefinition> newDecisions =
+                decisions.stream().map(DecisionDefinition::withoutFingerprint).toList();
+        return new StreamDefinition(
+                id, name, fields, keys, stateFields, newDecisions, requiredDecisionId, retentionMillis, hashAlgorithm);
+    }
+
     public StreamDefinition withKeys(List<KeyDefinition> newKeys) {
         return new StreamDefinition(
                 id, name, fields, newKeys, stateFields, decisions, requiredDecisionId, retentionMillis, hashAlgorithm);

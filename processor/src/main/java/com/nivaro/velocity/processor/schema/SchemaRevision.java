@@ -149,7 +149,12 @@ record SchemaRevision(
 
     private static byte[] encodeStreams(CompiledSchema schema) {
         ByteWriter writer = new ByteWriter();
-        SchemaCodec.writeStreams(schema.streams(), TimeZoneTable.createShared(), writer);
+        SchemaCodec.writeStreams(
+                schema.streams().stream()
+                        .map(StreamDefinition::withoutFingerprints)
+                        .toList(),
+                TimeZoneTable.createShared(),
+                writer);
         return writer.toByteArray();
     }
 

@@ -178,6 +178,25 @@ class RollbackTextTest {
     }
 
     @Test
+    void takesAParameterOfAPendingVersionForPartOfWhatServes() {
+        String serving = EARLIER.replace("old_rule", "new_rule");
+        String pending = serving.replace("< 1", "< 2")
+                .replace("target: key", "target: key\n        parameters: {note: {type: string, optional: true}}");
+        Schema latest = parseLatest(serving)
+                .parseSuccessor(new SchemaSource(pending, false), "3.yaml")
+                .parseSuccessor(new SchemaSource(pending, false), "4.yaml");
+
+        for (String storedText : List.of(pending, "")) {
+            List<String> texts = List.of(EARLIER, serving, storedText, pending);
+            String text = RollbackText.createText(serving, version -> texts.get((int) version - 1), latest);
+
+            assertThat(latest.parseSuccessor(new SchemaSource(text, true), "rollback")
+                            .getRollbackVersion())
+                    .isOne();
+        }
+    }
+
+    @Test
     void replacesACompactedPendingTextOnlyWithOneThatDeclaresWhatServes() {
         String firstText = PENDING.replace("max: 100}", "max: 100}, tip: {type: int, default: 0, max: 5}");
 
