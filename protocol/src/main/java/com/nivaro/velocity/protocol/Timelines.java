@@ -21,6 +21,10 @@ public final class Timelines {
         return offset & -2 * MAX_LOST_COMMANDS;
     }
 
+    public static boolean isInEarlierTimeline(long offset, long otherOffset) {
+        return offset < getBaseOffset(otherOffset);
+    }
+
     /** Returns how many offsets are skipped between a command of {@code previousEpoch} and one of {@code epoch}. */
     public static long getOffsetGap(long previousEpoch, long epoch) {
         return (epoch / EPOCHS_PER_TIMELINE - previousEpoch / EPOCHS_PER_TIMELINE) * 2 * MAX_LOST_COMMANDS;

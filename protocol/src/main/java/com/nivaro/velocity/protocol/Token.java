@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Token {
     private final UUID clusterId;
 
-    /** Pairs of partition and offset, by rising partition. */
+    /** Pairs of partition and offset, in rising order. A partition has at most one offset in each timeline. */
     private final long[] entries;
 
     private Token(UUID clusterId, long[] entries) {
@@ -48,7 +48,11 @@ public final class Token {
         for (int index = 0; index < entries.length; index += 2) {
             entries[index] = reader.readVarInt();
             entries[index + 1] = reader.readVarLong();
-            if (entries[index + 1] < 0 || (index > 0 && entries[index] <= entries[index - 2])) {
+            boolean isOrdered = index == 0
+                    || entries[index] > entries[index - 2]
+                    || (entries[index] == entries[index - 2]
+                            && Timelines.isInEarlierTimeline(entries[index - 1], entries[index + 1]));
+            if (entries[index + 1] < 0 || !isOrdered) {
                 throw new MalformedDataException("partition=%s is out of order, or offset=%s is negative"
                         .formatted(entries[index], entries[index + 1]));
             }
@@ -65,12 +69,33 @@ public final class Token {
         }
     }
 
-    /** Returns a token with the higher offset of each partition. Both tokens must come from one cluster. */
+    /**
+     * Returns a token with the higher offset of each partition and {@linkplain Timelines timeline}, because an offset
+     * after accepted data loss does not imply the earlier ones. Both tokens must come from one cluster.
+     */
     public Token merge(Token other) {
         other.requireClusterId(clusterId);
-        SortedMap<Integer, Long> offsets = getOffsets();
-        other.getOffsets().forEach((partition, offset) -> offsets.merge(partition, offset, Math::max));
-        return of(clusterId, offsets);
+        long[] merged = new long[entries.length + other.entries.length];
+        int length = 0;
+        int ownIndex = 0;
+        int otherIndex = 0;
+        while (ownIndex < entries.length || otherIndex < other.entries.length) {
+            boolean isOwnNext = otherIndex == other.entries.length
+                    || (ownIndex < entries.length
+                            && Arrays.compare(
+                                            entries, ownIndex, ownIndex + 2, other.entries, otherIndex, otherIndex + 2)
+                                    < 0);
+            long partition = isOwnNext ? entries[ownIndex++] : other.entries[otherIndex++];
+            long offset = isOwnNext ? entries[ownIndex++] : other.entries[otherIndex++];
+            if (length > 0
+                    && merged[length - 2] == partition
+                    && !Timelines.isInEarlierTimeline(merged[length - 1], offset)) {
+                length -= 2;
+            }
+            merged[length++] = partition;
+            merged[length++] = offset;
+        }
+        return new Token(clusterId, Arrays.copyOf(merged, length));
     }
 
     /** Throws {@link ErrorCode#INVALID_TOKEN} unless the cluster of {@code layout} can have issued this token. */
@@ -88,9 +113,9 @@ public final class Token {
         return clusterId;
     }
 
-    /** Returns the offset of {@code partition}, or 0 if this token does not name it. */
+    /** Returns the highest offset of {@code partition}, or 0 if this token does not name it. */
     public long getOffset(int partition) {
-        for (int index = 0; index < entries.length; index += 2) {
+        for (int index = entries.length - 2; index >= 0; index -= 2) {
             if (entries[index] == partition) {
                 return entries[index + 1];
             }
@@ -98,7 +123,20 @@ public final class Token {
         return 0;
     }
 
-    /** Returns a modifiable copy of the offsets, by partition. */
+    /** Returns the highest offset of {@code partition} in a timeline before that of {@code offset}, or 0. */
+    public long getEarlierTimelineOffset(int partition, long offset) {
+        if (Timelines.getBaseOffset(offset) == 0) {
+            return 0;
+        }
+        for (int index = entries.length - 2; index >= 0; index -= 2) {
+            if (entries[index] == partition && Timelines.isInEarlierTimeline(entries[index + 1], offset)) {
+                return entries[index + 1];
+            }
+        }
+        return 0;
+    }
+
+    /** Returns a modifiable copy of the highest offsets, by partition. */
     public SortedMap<Integer, Long> getOffsets() {
         SortedMap<Integer, Long> offsets = new TreeMap<>();
         for (int index = 0; index < entries.length; index += 2) {

@@ -45,6 +45,20 @@ class TokenTest {
     }
 
     @Test
+    void mergesToTheHigherOffsetOfEachTimeline() {
+        long laterOffset = Timelines.getOffsetGap(0, Timelines.EPOCHS_PER_TIMELINE) + 7;
+        Token merged = Token.of(CLUSTER_ID, Map.of(1, laterOffset - 1))
+                .merge(TOKEN)
+                .merge(Token.of(CLUSTER_ID, Map.of(1, 9L)))
+                .merge(Token.of(CLUSTER_ID, Map.of(1, laterOffset)));
+
+        assertThat(Token.parse(merged.toString())).isEqualTo(TOKEN.merge(Token.of(CLUSTER_ID, Map.of(1, laterOffset))));
+        assertThat(merged.getOffsets()).isEqualTo(Map.of(1, laterOffset, 4, 300L));
+        assertThat(merged.getEarlierTimelineOffset(1, laterOffset)).isEqualTo(10);
+        assertThat(merged.getEarlierTimelineOffset(1, 10)).isZero();
+    }
+
+    @Test
     void keepsItsReleasedTextFormat() {
         assertThat(TOKEN).hasToString("AQEAAAAAAAAAAgAAAAAAAAACAQoErAKf7UZE");
     }

@@ -1,21 +1,26 @@
 package com.nivaro.velocity.protocol.frame;
 
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Timelines;
+import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The start of every read request, which says how current the state must be: its maximum staleness and its minimum positions. */
 public record ReadBounds(long maxStalenessNanos, int[] partitions, long[] offsets) {
+    /** Bounds the memory of a waiting read. A partition has more than one position only after accepted data loss. */
+    private static final int MAX_MEAN_POSITIONS_PER_PARTITION = 16;
+
     public static ReadBounds read(ByteReader body, int partitionCount) {
         long maxStalenessMillis = body.readVarLong();
         int positionCount = body.readCount();
-        if (positionCount > partitionCount) {
-            throw new VelocityException(
-                    ErrorCode.INVALID_TOKEN,
-                    "min_position has %s entries, but partition_count=%s".formatted(positionCount, partitionCount));
+        if (positionCount > MAX_MEAN_POSITIONS_PER_PARTITION * partitionCount) {
+            throw createCountError(positionCount, partitionCount);
         }
+        int earlierTimelineCount = 0;
         int[] partitions = new int[positionCount];
         long[] offsets = new long[partitions.length];
         for (int index = 0; index < partitions.length; index++) {
@@ -27,6 +32,14 @@ public record ReadBounds(long maxStalenessNanos, int[] partitions, long[] offset
                         "min_position names partition=%s and offset=%s, which cannot exist in this cluster"
                                 .formatted(partitions[index], offsets[index]));
             }
+            if (index > 0
+                    && partitions[index - 1] == partitions[index]
+                    && Timelines.isInEarlierTimeline(offsets[index], offsets[index - 1])) {
+                earlierTimelineCount++;
+            }
+        }
+        if (positionCount - earlierTimelineCount > partitionCount) {
+            throw createCountError(positionCount, partitionCount);
         }
         if (maxStalenessMillis < 0) {
             throw new VelocityException(ErrorCode.INVALID_INPUT, "max_staleness_ms must not be negative");
@@ -61,16 +74,38 @@ public record ReadBounds(long maxStalenessNanos, int[] partitions, long[] offset
      * @param minOffsets of the partitions from {@code firstPartition} on; 0 for one without a minimum
      */
     public static boolean write(ByteWriter body, long maxStalenessMillis, int firstPartition, long[] minOffsets) {
+        return write(body, maxStalenessMillis, firstPartition, minOffsets, null);
+    }
+
+    /** Also writes the offsets that {@code token} has in timelines before {@code minOffsets}, which may have been lost. */
+    public static boolean write(
+            ByteWriter body, long maxStalenessMillis, int firstPartition, long[] minOffsets, @Nullable Token token) {
         int positionCount = 0;
-        for (long offset : minOffsets) {
-            positionCount += offset > 0 ? 1 : 0;
+        for (int index = 0; index < minOffsets.length; index++) {
+            for (long offset = minOffsets[index];
+                    offset > 0;
+                    offset = getEarlierOffset(token, firstPartition + index, offset)) {
+                positionCount++;
+            }
         }
         body.writeVarLong(maxStalenessMillis).writeVarLong(positionCount);
         for (int index = 0; index < minOffsets.length; index++) {
-            if (minOffsets[index] > 0) {
-                body.writeVarLong(firstPartition + index).writeVarLong(minOffsets[index]);
+            for (long offset = minOffsets[index];
+                    offset > 0;
+                    offset = getEarlierOffset(token, firstPartition + index, offset)) {
+                body.writeVarLong(firstPartition + index).writeVarLong(offset);
             }
         }
         return positionCount > 0;
+    }
+
+    private static long getEarlierOffset(@Nullable Token token, int partition, long offset) {
+        return token == null ? 0 : token.getEarlierTimelineOffset(partition, offset);
+    }
+
+    private static VelocityException createCountError(int positionCount, int partitionCount) {
+        return new VelocityException(
+                ErrorCode.INVALID_TOKEN,
+                "min_position has %s entries, but partition_count=%s".formatted(positionCount, partitionCount));
     }
 }

@@ -184,6 +184,6 @@ public record Call(
                     options.maxStalenessMillis() > 0 ? cluster.getWrittenOffset(firstPartition + index) : 0;
             offsets[index] = Math.max(writtenOffset, token == null ? 0 : token.getOffset(firstPartition + index));
         }
-        return ReadBounds.write(body, options.maxStalenessMillis(), firstPartition, offsets);
+        return ReadBounds.write(body, options.maxStalenessMillis(), firstPartition, offsets, token);
     }
 }
