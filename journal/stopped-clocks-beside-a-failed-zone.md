@@ -12,4 +12,4 @@
 
 **Cost.** After a forward step of a peer's clock by more than a second, cluster time is unknown for one round trip.
 
-**Elsewhere.** `SuspensionDetector` also waits for a silent peer, for one second of the local clock. By reading, `staleness_ms` can stay too low for that long although another peer is heard; that was not changed.
+**Elsewhere.** `SuspensionDetector` also waits for a silent peer, for one second of the local clock. By reading, `staleness_ms` can stay too low for that long although another peer is heard; that and the first 2 s have [their own entry](suspension-shown-by-one-peer.md).

@@ -84,9 +84,9 @@ public final class ClockSampler {
         return nowNanos;
     }
 
-    /** Returns false if the two clocks have moved apart, or the monotonic one has stepped back, since {@code nanos}. */
+    /** Returns false if the monotonic clock has stepped back or may have lost time since {@code nanos}. */
     public boolean canMeasureSince(long nanos) {
-        return nanos > lostTimeNanos;
+        return nanos > lostTimeNanos && nanos > suspensionDetector.getSuspectedNanos();
     }
 
     /** Returns for how long a node's messages may have been under way, if its replies are overdue, and otherwise 0. */
@@ -140,8 +140,11 @@ public final class ClockSampler {
         request.skipBytes(Long.BYTES);
         request.readVarLong();
         long peerWallMillis = request.readLong();
+        boolean hasGained = suspensionDetector.detectGain(fromNodeId, peerWallMillis, nowNanos);
         boolean hasLostTime = detectLostTime(fromNodeId, peerWallMillis, nowNanos);
+        // Stopped local clocks make no request due, so the peer's requests do.
         if (clock.discardOutdatedSample(layoutHolder.getLayout().getZoneIndex(fromNodeId), peerWallMillis)
+                || hasGained
                 || hasLostTime) {
             nextRequestNanos = Math.min(nextRequestNanos, nowNanos);
         }
@@ -164,7 +167,9 @@ public final class ClockSampler {
         WallClockStep.Report step = WallClockStep.Report.read(reply);
         clock.addSample(zoneIndex, new Sample(number, request, arrival, peerWallMillis, observesJump, step));
         suspensionDetector.addUpperBound(fromNodeId, peerWallMillis, request.nanos());
+        suspensionDetector.detectGain(fromNodeId, peerWallMillis, arrival.nanos());
         detectLostTime(fromNodeId, peerWallMillis, arrival.nanos());
+        suspensionDetector.reviewSuspicion(fromNodeId, request.nanos());
     }
 
     private boolean detectLostTime(int fromNodeId, long peerWallMillis, long nowNanos) {

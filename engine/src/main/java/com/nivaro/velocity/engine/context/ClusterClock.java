@@ -14,6 +14,9 @@ public final class ClusterClock {
     private static final long MAX_SAMPLE_AGE_MILLIS = 1_000;
     private static final long MAX_EXTRAPOLATION_MILLIS = 100;
 
+    /** The requests of {@link #MAX_SAMPLE_AGE_MILLIS}. They expire a sample while both local clocks are stopped. */
+    private static final long MAX_SAMPLE_AGE_REQUESTS = 20;
+
     /** Covers the age of a sample and the skew of correct clocks. */
     static final long AGREEMENT_MILLIS = 1_100;
 
@@ -85,6 +88,7 @@ public final class ClusterClock {
         if (sample.requestNumber > requestNumbers[zoneIndex]) {
             requestNumbers[zoneIndex] = sample.requestNumber;
             samples[zoneIndex] = sample;
+            discardSamples(sample.requestNumber - MAX_SAMPLE_AGE_REQUESTS - 1);
         }
     }
 
@@ -97,12 +101,16 @@ public final class ClusterClock {
         if (sample == null || peerWallMillis - sample.wallMillis <= MAX_SAMPLE_AGE_MILLIS) {
             return false;
         }
+        discardSamples(sample.requestNumber);
+        return true;
+    }
+
+    private void discardSamples(long maxRequestNumber) {
         for (int index = 0; index < samples.length; index++) {
-            if (requestNumbers[index] <= sample.requestNumber) {
+            if (requestNumbers[index] <= maxRequestNumber) {
                 samples[index] = null;
             }
         }
-        return true;
     }
 
     /** Returns the state of the local wall clock, for a peer's {@link Sample}. */
