@@ -24,6 +24,5 @@ while any is unavailable. With 24 partitions on a busy machine, the median of 80
 
 **Elsewhere.** A backup cuts bindings after outcomes, so a restore keeps no outcome without its binding. An event's identity is in one partition.
 
-**What remains.** A call that has bound its key before the loss, and whose second step is still on its way after the operator has accepted it, has no outcome for the search to find.
-If the key is used for another partition's primary key in that interval, both take effect (`MetadataLossTest.refusesADelayedDecisionWhoseLostBindingWasReplaced`, an expected failure). The call's timeout bounds the interval, and the first step of the
-[procedure](../docs/operations.md#accepting-data-loss) stops the callers. Waiting for the longest timeout would refuse decisions for 10 minutes after each loss.
+**Running calls.** A call that has bound its key before the loss, and whose second step is still on its way after the operator has accepted it, has no outcome for the search to find.
+[That has its own entry](decisions-across-a-data-loss.md).

@@ -32,7 +32,7 @@ import java.util.stream.IntStream;
 
 /** Decisions, key state and outcome lookups. */
 final class DecisionCalls {
-    private static final String IDEMPOTENCY_KEY_LABEL = "the idempotency key";
+    static final String IDEMPOTENCY_KEY_LABEL = "the idempotency key";
 
     private DecisionCalls() {}
 
@@ -41,9 +41,14 @@ final class DecisionCalls {
 
     /**
      * @param keyPartition that of the primary key to which an idempotency key is bound
-     * @param mayFollowLoss whether accepted data loss may have taken an earlier binding of that key
+     * @param position at which the partition of the idempotency key was read
      */
-    record Binding(Optional<Integer> keyPartition, boolean mayFollowLoss) {}
+    record Binding(Optional<Integer> keyPartition, Position position) {
+        /** Returns whether accepted data loss may have taken an earlier binding of that key. */
+        boolean mayFollowLoss() {
+            return Timelines.getBaseOffset(position.offset()) > 0;
+        }
+    }
 
     /** Validates the request, and then binds the spelling of its idempotency key that {@link #findStoredSpelling} chooses. */
     static CompletableFuture<DecisionResult> decide(Call call, String streamName, DecisionRequest request) {
@@ -205,10 +210,9 @@ final class DecisionCalls {
         ByteWriter query = new ByteWriter();
         int bindingPartition = call.cluster().writePartitionKey(query, IDEMPOTENCY_KEY_LABEL, idempotencyKey);
         Request.Decoder<Binding> decoder = (answer, partition, nodeId) -> {
-            long offset = ReadHeader.read(answer, partition).position().offset();
+            Position position = ReadHeader.read(answer, partition).position();
             return new Binding(
-                    answer.readBoolean() ? Optional.of(readPartition(call, answer)) : Optional.empty(),
-                    Timelines.getBaseOffset(offset) > 0);
+                    answer.readBoolean() ? Optional.of(readPartition(call, answer)) : Optional.empty(), position);
         };
         return call.submitRead(
                 FrameType.READ_BINDING, bindingPartition, false, query, requireCurrent(options), decoder);
@@ -231,7 +235,7 @@ final class DecisionCalls {
                 .thenCompose(binding -> binding.keyPartition
                         .map(outcomeReader::apply)
                         .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()))
-                        .thenCompose(outcome -> outcome.isEmpty() && binding.mayFollowLoss
+                        .thenCompose(outcome -> outcome.isEmpty() && binding.mayFollowLoss()
                                 ? searchAllPartitions(call, outcomeReader)
                                         .thenApply(outcomes -> outcomes.stream().findFirst())
                                 : CompletableFuture.completedFuture(outcome)));

@@ -5,6 +5,7 @@ import com.nivaro.velocity.client.internal.codec.ReadHeader;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -34,38 +35,51 @@ final class KeptOutcomeCheck {
         }
     }
 
+    private record KeptOutcome(Position position, DecisionIdentity identity) {}
+
     /** See {@link RequestRouter#checkKeptOutcomes}. */
-    static CompletableFuture<?> checkDecision(Call call, byte[] body) {
+    static CompletableFuture<Optional<Position>> checkDecision(Call call, byte[] body, long propagatedTimeline) {
         DecisionIdentity decision = DecisionIdentity.read(new ByteReader(body));
-        return mayHaveLostBinding(call, decision.idempotencyKey)
+        return mayHaveLostBinding(call, decision.idempotencyKey, propagatedTimeline)
                 .thenCompose(mayBeLost -> mayBeLost
                         ? findOutcomes(call, decision.idempotencyKey)
                         : CompletableFuture.completedFuture(List.of()))
-                .thenAccept(outcomes -> {
-                    if (!outcomes.isEmpty() && outcomes.stream().noneMatch(decision::hasSameTarget)) {
+                .thenApply(outcomes -> {
+                    Optional<Position> position = outcomes.stream()
+                            .filter(outcome -> decision.hasSameTarget(outcome.identity))
+                            .map(KeptOutcome::position)
+                            .findFirst();
+                    if (!outcomes.isEmpty() && position.isEmpty()) {
                         throw new VelocityException(
                                 ErrorCode.IDENTITY_CONFLICT,
                                 "the idempotency key has an outcome for another stream or key");
                     }
+                    return position;
                 });
     }
 
     /** A binding that exists decides by itself. An earlier release may have bound the quoted spelling instead. */
-    private static CompletableFuture<Boolean> mayHaveLostBinding(Call call, String key) {
+    private static CompletableFuture<Boolean> mayHaveLostBinding(Call call, String key, long propagatedTimeline) {
         return DecisionCalls.findBinding(call, key, ReadOptions.DEFAULTS).thenCompose(binding -> {
             String quotedKey = IdempotencyKeys.addQuotes(key);
             boolean isUnbound = binding.keyPartition().isEmpty();
+            if (isUnbound && binding.position().epoch() / Timelines.EPOCHS_PER_TIMELINE > propagatedTimeline) {
+                throw new VelocityException(
+                        ErrorCode.NO_QUORUM,
+                        "partition=%s binds no new idempotency key until all nodes can know of its accepted data loss"
+                                .formatted(binding.position().partition()));
+            }
             return isUnbound
                             && !binding.mayFollowLoss()
                             && !quotedKey.equals(key)
                             && DecisionCalls.isWithinSizeLimit(quotedKey)
-                    ? mayHaveLostBinding(call, quotedKey)
+                    ? mayHaveLostBinding(call, quotedKey, propagatedTimeline)
                     : CompletableFuture.completedFuture(isUnbound && binding.mayFollowLoss());
         });
     }
 
     /** The query names no stream, so it finds the outcomes of all. */
-    private static CompletableFuture<List<DecisionIdentity>> findOutcomes(Call call, String idempotencyKey) {
+    private static CompletableFuture<List<KeptOutcome>> findOutcomes(Call call, String idempotencyKey) {
         ByteWriter query = new ByteWriter();
         PackedText.write(query, idempotencyKey);
         return DecisionCalls.searchAllPartitions(
@@ -79,13 +93,13 @@ final class KeptOutcomeCheck {
                         (answer, answerPartition, nodeId) -> readOutcomeIdentity(answer, answerPartition)));
     }
 
-    private static Optional<DecisionIdentity> readOutcomeIdentity(ByteReader answer, int partition) {
+    private static Optional<KeptOutcome> readOutcomeIdentity(ByteReader answer, int partition) {
         ReadHeader.read(answer, partition);
         if (!answer.readBoolean()) {
             return Optional.empty();
         }
-        Position.read(answer, partition);
+        Position position = Position.read(answer, partition);
         answer.readVarLong();
-        return Optional.of(DecisionIdentity.read(DecisionCalls.readLengthPrefixed(answer)));
+        return Optional.of(new KeptOutcome(position, DecisionIdentity.read(DecisionCalls.readLengthPrefixed(answer))));
     }
 }

@@ -12,6 +12,7 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -19,6 +20,7 @@ import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.ReadBounds;
 import com.nivaro.velocity.protocol.frame.UnroutedRequest;
 import com.nivaro.velocity.protocol.input.IdempotencyKeys;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -135,9 +137,23 @@ public final class RequestRouter {
     /**
      * Fails with {@link ErrorCode#IDENTITY_CONFLICT} if accepted data loss has taken the binding of the idempotency key in
      * the routed decision {@code body}, and kept its outcome for another stream or primary key. It binds nothing.
+     *
+     * @param propagatedTimeline a key without a binding gets {@link ErrorCode#NO_QUORUM} in a later timeline
+     * @return the position of a kept outcome for the same stream and primary key, which replaces the lost binding
      */
-    public CompletableFuture<?> checkKeptOutcomes(byte[] body, long schemaVersion, long deadlineNanos) {
-        return KeptOutcomeCheck.checkDecision(new Call(submitter, getMetadata(schemaVersion), deadlineNanos), body);
+    public CompletableFuture<Optional<Position>> checkKeptOutcomes(
+            byte[] body, long propagatedTimeline, long schemaVersion, long deadlineNanos) {
+        return KeptOutcomeCheck.checkDecision(
+                new Call(submitter, getMetadata(schemaVersion), deadlineNanos), body, propagatedTimeline);
+    }
+
+    /**
+     * Binds the idempotency key in the routed decision {@code body}, unless it is bound to {@code keyPartition}. Fails
+     * with {@link ErrorCode#IDENTITY_CONFLICT} if another request has taken the key since accepted data loss.
+     */
+    public CompletableFuture<?> renewBinding(byte[] body, int keyPartition, long schemaVersion, long deadlineNanos) {
+        return BindingRenewal.renewBinding(
+                new Call(submitter, getMetadata(schemaVersion), deadlineNanos), body, keyPartition);
     }
 
     /** Returns the metadata, once a majority of its group has confirmed a replica as current. */

@@ -43,7 +43,7 @@ final class RequestDispatcher {
                 : 0;
         long deadlineNanos = Request.readDeadlineNanos(frame, arrivalNanos - delayNanos);
         RequestMeter.Sample sample = meters.countRequest(type, arrivalNanos);
-        Request request = new Request(session, requestId, deadlineNanos, sample);
+        Request request = new Request(session, requestId, arrivalNanos - delayNanos, deadlineNanos, sample);
         if (deadlineNanos < arrivalNanos) {
             request.refuse(PauseDetector.createRefusal());
             return;

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.engine;
 
+import com.nivaro.velocity.engine.context.AcceptedLossTracker;
 import com.nivaro.velocity.engine.context.BackfillPacer;
 import com.nivaro.velocity.engine.context.ClockSampler;
 import com.nivaro.velocity.engine.context.Instants;
@@ -45,7 +46,6 @@ public final class Shard implements AutoCloseable {
     private final RequestDispatcher requestDispatcher;
     private final PeerDispatcher peerDispatcher;
     private long nextMeasurementNanos;
-    private long reachedEpoch;
 
     public Shard(ShardConfig config, ShardHost host, List<RecoveredPartition> partitions) {
         this.host = host;
@@ -115,16 +115,27 @@ public final class Shard implements AutoCloseable {
         context.schemas().adoptCommitted(schema);
     }
 
-    /** Makes every timeline that accepted data loss starts on this shard exceed that of {@code epoch}. */
+    /**
+     * Makes every timeline that accepted data loss starts on this shard exceed that of {@code epoch}. If that has risen,
+     * the waiting decisions are refused, because their bindings may be lost.
+     */
     public void recordReachedEpoch(long epoch) {
-        reachedEpoch = epoch;
+        if (epoch > context.lossTracker().getReachedEpoch()) {
+            // The search for the outcomes of lost bindings must find the decisions that are logged but not committed.
+            replicas.getAll().forEach(replica -> replica.getRaft().setReadBarrier());
+        }
+        context.lossTracker().recordReachedEpoch(epoch, host.getMonotonicNanos());
         replicas.getAll().forEach(replica -> replica.getRaft().recordReachedEpoch(epoch));
+    }
+
+    public AcceptedLossTracker getLossTracker() {
+        return context.lossTracker();
     }
 
     /** Starts a replica. An empty one becomes a learner, and fills itself from its peers. */
     public void addReplica(RecoveredPartition recovered) {
         Replica replica = new Replica(context, deltas, recovered, host.getMonotonicNanos());
-        replica.getRaft().recordReachedEpoch(reachedEpoch);
+        replica.getRaft().recordReachedEpoch(context.lossTracker().getReachedEpoch());
         replicas.addReplica(replica);
     }
 

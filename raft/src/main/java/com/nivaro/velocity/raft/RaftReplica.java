@@ -428,6 +428,13 @@ public final class RaftReplica {
         return suspension == null || suspension.isSettled();
     }
 
+    /** On the owner, makes the later freshness rounds of all replicas cover every entry that it has proposed. */
+    public void setReadBarrier() {
+        if (role instanceof OwnerRole owner) {
+            owner.setReadBarrier();
+        }
+    }
+
     /** Reports an epoch that the group once had. Accepted data loss skips it, even if no disk remembers it. */
     public void recordReachedEpoch(long epoch) {
         verification.recordReachedEpoch(epoch);

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.client.AppendOptions;
 import com.nivaro.velocity.client.AppendResult;
+import com.nivaro.velocity.client.DecisionRequest;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.ReadResult;
@@ -42,6 +42,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Accepted data loss that takes entries of the metadata group, or the disks that knew a partition's timeline. */
 @Tag("extended")
@@ -237,9 +239,79 @@ final class MetadataLossTest {
                 .isZero();
     }
 
-    /** See {@code journal/lost-bindings.md}. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesTheTokenOfALostWriteBesideANewerOffset(boolean isMerged) throws IOException {
+        Token keptToken = client.append(STREAM, createCharge("kept")).getToken();
+        client.read(STREAM, "card", "card", ReadOptions.DEFAULTS.withPinnedNode(3));
+        cluster.stopNode(3);
+        Token lostToken = client.append(STREAM, createCharge("lost")).getToken();
+        acceptLossOfTwoDisks();
+
+        try (VelocityClient writer = VelocityClient.builder()
+                .servers("127.0.0.1:" + cluster.getPort(3))
+                .timeout(Duration.ofMinutes(1))
+                .readYourWrites(!isMerged)
+                .connect()) {
+            Token newToken = writer.append(STREAM, createCharge("new")).getToken();
+            // With an offset of every partition, the merged token has more entries than there are partitions.
+            for (int index = 0;
+                    newToken.getOffsets().size() < writer.getLayout().getPartitionCount();
+                    index++) {
+                newToken = newToken.merge(writer.read(STREAM, "card", "card-" + index, ReadOptions.DEFAULTS)
+                        .getToken());
+            }
+            ReadOptions stale = ReadOptions.DEFAULTS.withMaxStalenessMillis(60_000);
+            ReadOptions lost = stale.withMinPosition(
+                    isMerged ? Token.parse(lostToken.merge(newToken).toString()) : lostToken);
+            ReadOptions kept = stale.withMinPosition(isMerged ? newToken.merge(keptToken) : keptToken);
+            for (String keyName : List.of("card", "merchant")) {
+                assertThatThrownBy(() -> writer.read(STREAM, keyName, keyName, lost))
+                        .hasMessageContaining("accept-data-loss");
+                assertThat(writer.read(STREAM, keyName, keyName, kept)
+                                .aggregates()
+                                .getValues())
+                        .containsEntry("count_5m", 2L);
+            }
+        }
+    }
+
     @Test
-    @ExpectedToFail(message = "the second step of a call from before the loss")
+    void replaysTheKeptOutcomeOfADroppedDecisionWithoutItsBinding() throws IOException {
+        // An outcome without a binding is what the loss of the binding's partition leaves.
+        sendReversalStep(FrameType.DECIDE, "card");
+        applySchema(1, firstText.replace("      reverse:", "      reverse_v2:"));
+        client.read(STREAM, "card", "card", ReadOptions.DEFAULTS.withPinnedNode(3));
+        acceptLossOfTwoDisks();
+
+        assertThat(client.decide(
+                                STREAM,
+                                DecisionRequest.of("reverse", "reversal", "card")
+                                        .withEventId("charge"))
+                        .replayed())
+                .isTrue();
+        assertThatThrownBy(() -> client.decide(
+                        STREAM, DecisionRequest.of("reverse", "new", "card").withEventId("charge")))
+                .hasMessageContaining("has been dropped");
+        assertThatThrownBy(() -> client.decide(
+                        STREAM,
+                        DecisionRequest.of("reverse_v2", "reversal", "other").withEventId("charge")))
+                .hasMessageContaining("has an outcome for another stream or key");
+    }
+
+    @Test
+    void bindsTheKeyOfADelayedDecisionAgain() throws IOException {
+        cluster.stopNode(3);
+        sendReversalStep(FrameType.BIND, "card");
+        acceptLossOfTwoDisks();
+        sendReversalStep(FrameType.DECIDE, "card");
+
+        assertThatThrownBy(() -> sendReversalStep(FrameType.BIND, "other"))
+                .hasMessageContaining("the idempotency key was used for another request");
+    }
+
+    /** See {@code journal/decisions-across-a-data-loss.md}. */
+    @Test
     void refusesADelayedDecisionWhoseLostBindingWasReplaced() throws IOException {
         String otherCard = IntStream.iterate(0, index -> index + 1)
                 .mapToObj(index -> "card-" + index)
@@ -249,6 +321,17 @@ final class MetadataLossTest {
                 .orElseThrow();
         cluster.stopNode(3);
         sendReversalStep(FrameType.BIND, "card");
+        acceptLossOfTwoDisks();
+        sendReversalStep(FrameType.BIND, otherCard);
+        sendReversalStep(FrameType.DECIDE, otherCard);
+
+        assertThat(catchThrowable(() -> sendReversalStep(FrameType.DECIDE, "card")))
+                .as("the second step of a call from before the loss")
+                .isNotNull();
+    }
+
+    /** Continues from what node 3 has. */
+    private void acceptLossOfTwoDisks() throws IOException {
         cluster.stopAllNodes();
         cluster.startNode(3);
         for (int nodeId : List.of(1, 2)) {
@@ -256,12 +339,6 @@ final class MetadataLossTest {
             cluster.startNode(nodeId);
         }
         cluster.acceptDataLoss(client);
-        sendReversalStep(FrameType.BIND, otherCard);
-        sendReversalStep(FrameType.DECIDE, otherCard);
-
-        assertThat(catchThrowable(() -> sendReversalStep(FrameType.DECIDE, "card")))
-                .as("the second step of a call from before the loss")
-                .isNotNull();
     }
 
     private void sendReversalStep(FrameType type, String card) {

@@ -19,7 +19,8 @@ public record ShardContext(
         SplittableRandom random,
         RecordBudget writeBudget,
         RecordBudget readBudget,
-        TimelineIds timelineIds) {
+        TimelineIds timelineIds,
+        AcceptedLossTracker lossTracker) {
 
     public ShardContext(
             ShardConfig config,
@@ -41,7 +42,8 @@ public record ShardContext(
                 random,
                 new RecordBudget(),
                 new RecordBudget(),
-                new TimelineIds());
+                new TimelineIds(),
+                new AcceptedLossTracker());
     }
 
     public ClusterClock clock() {

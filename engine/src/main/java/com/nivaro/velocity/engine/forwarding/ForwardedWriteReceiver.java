@@ -47,7 +47,7 @@ public final class ForwardedWriteReceiver {
             }
             long deadlineNanos = Request.readDeadlineNanos(body, nowNanos);
             if (session.tryAcceptSequence(sequence)) {
-                handler.handleWrite(type, new Request(session, sequence, deadlineNanos), body);
+                handler.handleWrite(type, new Request(session, sequence, nowNanos, deadlineNanos, null), body);
             }
         }
     }

@@ -32,7 +32,11 @@ public final class QueueAdmission {
         }
         weightBySession.merge(request.session(), weight, Integer::sum);
         return new Request(
-                new CountedSession(request.session(), weight), request.id(), request.deadlineNanos(), request.sample());
+                new CountedSession(request.session(), weight),
+                request.id(),
+                request.startNanos(),
+                request.deadlineNanos(),
+                request.sample());
     }
 
     /** The session of one counted request. */

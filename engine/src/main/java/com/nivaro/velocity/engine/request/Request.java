@@ -11,11 +11,16 @@ import com.nivaro.velocity.protocol.frame.Responses;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The envelope of a client request, which gets exactly one response. */
-public record Request(ClientSession session, long id, long deadlineNanos, RequestMeter.@Nullable Sample sample) {
+/**
+ * The envelope of a client request, which gets exactly one response.
+ *
+ * @param startNanos the instant from which its timeout counts
+ */
+public record Request(
+        ClientSession session, long id, long startNanos, long deadlineNanos, RequestMeter.@Nullable Sample sample) {
     /** For a request that does not come from a client, and is not measured. */
     public Request(ClientSession session, long id, long deadlineNanos) {
-        this(session, id, deadlineNanos, null);
+        this(session, id, Long.MAX_VALUE, deadlineNanos, null);
     }
 
     /** Reads a timeout in milliseconds, and returns when it ends. */

@@ -74,6 +74,11 @@ public final class EntryAnswers implements AnswerSink {
 
     /** A logged write is answered whatever its deadline. */
     private Request createRequest(int index) {
-        return new Request(Objects.requireNonNull(sessions[index]), requestIds[index], Long.MAX_VALUE, samples[index]);
+        return new Request(
+                Objects.requireNonNull(sessions[index]),
+                requestIds[index],
+                Long.MAX_VALUE,
+                Long.MAX_VALUE,
+                samples[index]);
     }
 }

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.engine.write;
 
 import com.nivaro.velocity.engine.checkpoint.Checkpointer;
+import com.nivaro.velocity.engine.context.AcceptedLossTracker;
 import com.nivaro.velocity.engine.context.ClusterClock;
 import com.nivaro.velocity.engine.context.Instants;
 import com.nivaro.velocity.engine.context.RecordBudget;
@@ -33,6 +34,7 @@ public final class Owner {
 
     private final ShardHost host;
     private final ClusterClock clock;
+    private final AcceptedLossTracker lossTracker;
     private final RaftReplica raft;
     private final PartitionState state;
     private final RecordBudget.Account budget;
@@ -58,6 +60,7 @@ public final class Owner {
             long nowNanos) {
         host = context.host();
         clock = context.clock();
+        lossTracker = context.lossTracker();
         this.raft = raft;
         this.state = state;
         this.checkpointer = checkpointer;
@@ -170,6 +173,9 @@ public final class Owner {
         for (PendingWrite write = lookups.pollCompleted(); write != null; write = lookups.pollCompleted()) {
             if (nowNanos > write.request.deadlineNanos()) {
                 refuseWrite(write, ErrorCode.OVERLOADED, "the request timed out before it was logged");
+            } else if (lossTracker.hasRecordedLossSince(write.request.startNanos())
+                    && write.prepared.requiresBinding()) {
+                refuseWrite(write, ErrorCode.NO_QUORUM, "data loss was accepted while the decision waited");
             } else if (write.hasFailedLookup) {
                 refuseWrite(write, ErrorCode.OVERLOADED, "the owner cannot read its stored records");
             } else if (write.prepared.getOutcomeStreamId() != PreparedWrite.NO_OUTCOME

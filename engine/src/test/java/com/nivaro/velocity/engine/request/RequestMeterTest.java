@@ -55,7 +55,7 @@ class RequestMeterTest implements ShardObserver {
                 return false;
             }
         };
-        Supplier<Request> request = () -> new Request(session, 1, 0, meter.countRequest(NOW_NANOS - LATENCY_NANOS));
+        Supplier<Request> request = () -> new Request(session, 1, 0, 0, meter.countRequest(NOW_NANOS - LATENCY_NANOS));
         request.get().refuse(ErrorCode.NO_QUORUM, "");
         request.get().redirect(2, 1);
         assertThat(weights).isEmpty();

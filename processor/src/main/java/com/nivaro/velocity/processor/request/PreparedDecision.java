@@ -43,6 +43,11 @@ record PreparedDecision(
     }
 
     @Override
+    public boolean requiresBinding() {
+        return true;
+    }
+
+    @Override
     public long getRequiredTime() {
         return EXACT_TIME;
     }

@@ -34,6 +34,11 @@ public interface PreparedWrite {
         return 0;
     }
 
+    /** Returns whether it relies on the binding of its idempotency key, which another partition can hold. */
+    default boolean requiresBinding() {
+        return false;
+    }
+
     /**
      * Appends exactly one command to {@code entry}.
      *

@@ -26,6 +26,9 @@ public final class OwnerRole implements Role {
     private int ownMask;
     private long provenRound;
 
+    /** No further round is proven before this index is committed. */
+    private long readBarrierIndex;
+
     /** The durable index that followers are told. They can commit up to here before this replica does. */
     private long announcedIndex;
 
@@ -115,7 +118,7 @@ public final class OwnerRole implements Role {
 
     /** Sends what is due, and returns the next deadline. */
     public long sendAppends() {
-        boolean hasCommitted = log.getCommitIndex() >= epochStartIndex;
+        boolean hasCommitted = log.getCommitIndex() >= Math.max(epochStartIndex, readBarrierIndex);
         for (FollowerProgress follower : followers) {
             proveRound(follower.getEchoedRound());
         }
@@ -158,6 +161,10 @@ public final class OwnerRole implements Role {
     /** Also requires a commit in this epoch, which rules out the uncommitted configurations of earlier owners. */
     private boolean isConfigurationCommitted() {
         return log.getCommitIndex() >= Math.max(epochStartIndex, log.configurations.getLatestIndex());
+    }
+
+    public void setReadBarrier() {
+        readBarrierIndex = log.getLastIndex();
     }
 
     private void changeMembership() {

@@ -3,9 +3,11 @@ package com.nivaro.velocity.server.shard;
 import com.nivaro.velocity.client.Futures;
 import com.nivaro.velocity.client.RequestRouter;
 import com.nivaro.velocity.engine.Shard;
+import com.nivaro.velocity.engine.context.AcceptedLossTracker;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.MonotonicClock;
+import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -14,14 +16,15 @@ import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Responses;
 import com.nivaro.velocity.server.network.NetworkContext;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a {@code BIND} until other partitions have shown that its idempotency key is not in use for another primary
- * key. Confined to one shard's thread.
+ * Holds a step of a decision until other partitions have shown that its idempotency key is not in use for another
+ * primary key. Confined to one shard's thread.
  */
 final class BindingChecks {
     private static final long MAX_PENDING_BYTES = 16 << 20;
@@ -35,12 +38,15 @@ final class BindingChecks {
     enum Check {
         /** A binding of the quoted spelling, which a client of an earlier release does not look up. */
         QUOTED_SPELLING,
-        /** An outcome whose binding was given up by accepted data loss. It is the last check. */
-        KEPT_OUTCOME
+        /** An outcome whose binding was given up by accepted data loss. It is the last check of a {@code BIND}. */
+        KEPT_OUTCOME,
+        /** Whether accepted data loss has taken the binding of a {@code DECIDE} since its {@code BIND}. */
+        LOST_BINDING
     }
 
     @SuppressWarnings("ArrayRecordComponent")
-    private record Binding(Check check, long requestId, int partition, long deadlineNanos, byte[] body) {}
+    private record Binding(
+            Check check, long requestId, int partition, long startNanos, long deadlineNanos, byte[] body) {}
 
     BindingChecks(NetworkContext context, LongSupplier announcedSchemaVersion) {
         this.context = context;
@@ -64,13 +70,15 @@ final class BindingChecks {
         int partition = frame.readVarInt();
         Duration timeout = Duration.ofMillis(Math.clamp(frame.readVarLong(), 0, Limits.MAX_TIMEOUT_MILLIS));
         try {
-            long deadlineNanos = MonotonicClock.nanoTime()
-                    + connection.shortenTimeout(timeout).toNanos();
-            Binding binding =
-                    new Binding(check, requestId, partition, deadlineNanos, frame.readBytes(frame.getRemaining()));
-            startCheck(binding)
+            long startNanos = MonotonicClock.nanoTime();
+            long deadlineNanos = startNanos + connection.shortenTimeout(timeout).toNanos();
+            Binding binding = new Binding(
+                    check, requestId, partition, startNanos, deadlineNanos, frame.readBytes(frame.getRemaining()));
+            startCheck(binding, connection.getLossTracker())
                     .whenCompleteAsync(
-                            (_, failure) -> finishCheck(connection, binding, failure), connection.channel.eventLoop());
+                            (keptPosition, failure) -> finishCheck(
+                                    connection, binding, failure == null ? keptPosition.orElse(null) : null, failure),
+                            connection.channel.eventLoop());
             pendingBytes += binding.body.length + REQUEST_OVERHEAD_BYTES;
         } catch (VelocityException refusal) {
             sendRefusal(connection, requestId, refusal.getCode(), refusal.getMessage());
@@ -79,7 +87,8 @@ final class BindingChecks {
         }
     }
 
-    private CompletableFuture<?> startCheck(Binding binding) {
+    /** Returns the position of an outcome that replaces the binding. */
+    private CompletableFuture<Optional<Position>> startCheck(Binding binding, AcceptedLossTracker lossTracker) {
         RequestRouter router = context.requestRouter();
         if (router == null) {
             throw new VelocityException(ErrorCode.NO_QUORUM, "the node is starting");
@@ -92,17 +101,31 @@ final class BindingChecks {
         }
         long schemaVersion = announcedSchemaVersion.getAsLong();
         return switch (binding.check) {
-            case QUOTED_SPELLING -> router.checkQuotedBinding(binding.body, schemaVersion, binding.deadlineNanos);
-            case KEPT_OUTCOME -> router.checkKeptOutcomes(binding.body, schemaVersion, binding.deadlineNanos);
+            case QUOTED_SPELLING ->
+                router.checkQuotedBinding(binding.body, schemaVersion, binding.deadlineNanos)
+                        .thenApply(_ -> Optional.empty());
+            case KEPT_OUTCOME ->
+                router.checkKeptOutcomes(
+                        binding.body,
+                        lossTracker.getPropagatedTimeline(binding.startNanos),
+                        schemaVersion,
+                        binding.deadlineNanos);
+            case LOST_BINDING ->
+                router.renewBinding(binding.body, binding.partition, schemaVersion, binding.deadlineNanos)
+                        .thenApply(_ -> Optional.empty());
         };
     }
 
-    private void finishCheck(ClientConnection connection, Binding binding, @Nullable Throwable failure) {
+    private void finishCheck(
+            ClientConnection connection,
+            Binding binding,
+            @Nullable Position keptPosition,
+            @Nullable Throwable failure) {
         pendingBytes -= binding.body.length + REQUEST_OVERHEAD_BYTES;
         long remainingMillis = TimeUnit.NANOSECONDS.toMillis(binding.deadlineNanos - MonotonicClock.nanoTime());
         if (failure != null) {
             Throwable cause = Futures.unwrapFailure(failure);
-            // The check binds nothing, so the outcome of the request is known even if that of the check is not.
+            // The check does not execute the request, so its outcome is known even if that of the check is not.
             ErrorCode code = cause instanceof VelocityException refusal
                             && !refusal.isRetryable()
                             && refusal.getCode() != ErrorCode.CLIENT_CLOSED
@@ -115,16 +138,30 @@ final class BindingChecks {
                     binding.requestId,
                     ErrorCode.NO_QUORUM,
                     "the timeout passed during the lookup of the idempotency key");
+        } else if (connection.getLossTracker().hasRecordedLossSince(binding.startNanos)) {
+            sendRefusal(
+                    connection,
+                    binding.requestId,
+                    ErrorCode.NO_QUORUM,
+                    "data loss was accepted during the lookup of the idempotency key");
+        } else if (keptPosition != null) {
+            // The partition would refuse a new binding of a decision that is unavailable, whose outcome still replays.
+            Responses.writeAnswer(
+                    connection.beginResponse(),
+                    binding.requestId,
+                    answer -> answer.writeVarLong(keptPosition.epoch())
+                            .writeVarLong(keptPosition.offset())
+                            .writeBoolean(false));
         } else if (!connection.isClosed()) {
             ByteWriter frame = new ByteWriter();
-            FrameType.BIND.beginFrame(frame);
+            (binding.check == Check.LOST_BINDING ? FrameType.DECIDE : FrameType.BIND).beginFrame(frame);
             frame.writeVarLong(binding.requestId)
                     .writeVarLong(binding.partition)
                     .writeVarLong(remainingMillis)
                     .writeBytes(binding.body);
             connection.dispatchRequest(
                     new ByteReader(frame.getArray(), Integer.BYTES, frame.getSize() - Integer.BYTES),
-                    binding.check == Check.KEPT_OUTCOME);
+                    binding.check != Check.QUOTED_SPELLING);
         }
     }
 

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.server.shard;
 
 import com.nivaro.velocity.engine.Shard;
+import com.nivaro.velocity.engine.context.AcceptedLossTracker;
 import com.nivaro.velocity.engine.host.ClientSession;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
@@ -272,9 +273,21 @@ final class ClientConnection extends FrameHandler implements ClientSession {
                 && FrameType.BIND.isTypeOf(frame)
                 && clients.getBindingChecks().mayFollowLoss(frame, shard)) {
             clients.getBindingChecks().receiveBinding(BindingChecks.Check.KEPT_OUTCOME, this, frame);
+        } else if (!hasCheckedOutcomes && FrameType.DECIDE.isTypeOf(frame) && mayHaveLostBindings()) {
+            clients.getBindingChecks().receiveBinding(BindingChecks.Check.LOST_BINDING, this, frame);
         } else {
             shard.receiveRequest(this, frame);
         }
+    }
+
+    AcceptedLossTracker getLossTracker() {
+        return shard.getLossTracker();
+    }
+
+    private boolean mayHaveLostBindings() {
+        long nowNanos = MonotonicClock.nanoTime();
+        return getLossTracker()
+                .mayHaveLostBindings(Math.max(getMaxDelayNanos(nowNanos), shard.getMaxInputDelayNanos(nowNanos)));
     }
 
     void flushResponses() {

@@ -1,0 +1,41 @@
+package com.nivaro.velocity.engine.context;
+
+import com.nivaro.velocity.protocol.Timelines;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * When a shard has learned from the metadata of accepted data loss, which can take the binding of a running decision.
+ * See {@code journal/decisions-across-a-data-loss.md}.
+ */
+public final class AcceptedLossTracker {
+    /** The time in which the other nodes get the same metadata, and commit the decisions that they had logged. */
+    private static final long PROPAGATION_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private long reachedEpoch;
+    private long recordedNanos = Instants.NEVER;
+
+    public void recordReachedEpoch(long epoch, long nowNanos) {
+        if (epoch > reachedEpoch) {
+            recordedNanos = nowNanos;
+        }
+        reachedEpoch = epoch;
+    }
+
+    public long getReachedEpoch() {
+        return reachedEpoch;
+    }
+
+    public boolean hasRecordedLossSince(long nanos) {
+        return nanos <= recordedNanos;
+    }
+
+    /** Returns whether a loss is known, or may have happened while a request or the shard waited for {@code delayNanos}. */
+    public boolean mayHaveLostBindings(long delayNanos) {
+        return reachedEpoch > 0 || delayNanos >= PROPAGATION_NANOS / 2;
+    }
+
+    /** Returns a timeline up to which the other nodes have had the time to learn of every loss. */
+    public long getPropagatedTimeline(long nowNanos) {
+        return hasRecordedLossSince(nowNanos - PROPAGATION_NANOS) ? 0 : reachedEpoch / Timelines.EPOCHS_PER_TIMELINE;
+    }
+}

@@ -1,0 +1,93 @@
+package com.nivaro.velocity.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nivaro.velocity.checker.ExpectedToFail;
+import com.nivaro.velocity.protocol.Timelines;
+import com.nivaro.velocity.simulator.history.Operation.Append;
+import com.nivaro.velocity.simulator.history.Operation.Bounds;
+import com.nivaro.velocity.simulator.history.Operation.ReadEvent;
+import com.nivaro.velocity.simulator.history.Operation.Refund;
+import com.nivaro.velocity.simulator.history.Response;
+import com.nivaro.velocity.simulator.history.Response.Decided;
+import com.nivaro.velocity.simulator.history.Response.EventLookup;
+import com.nivaro.velocity.simulator.history.Response.Refusal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The owner has logged a refund, which no disk has synced, when another partition accepts the loss of its binding. */
+class DecisionAcrossLossTest {
+    private final Scenario scenario = new Scenario();
+    private final Append charge = scenario.createCharge(5);
+    private final Refund refund = scenario.createRefund(charge);
+    private final ReadEvent read = new ReadEvent(charge.id(), charge.card(), Bounds.LINEARIZABLE);
+    private final List<Response> responses = new ArrayList<>();
+
+    @BeforeEach
+    void logRefund() {
+        scenario.append(charge);
+        scenario.runForMillis(200);
+        scenario.cluster.getNodes().forEach(node -> node.getDisk().setExtraSyncNanos(TimeUnit.SECONDS.toNanos(4)));
+        sendRefund();
+        scenario.cluster.getNodes().forEach(node -> node.getDisk().setExtraSyncNanos(0));
+    }
+
+    @AfterEach
+    void closeSimulation() {
+        scenario.simulation.close();
+    }
+
+    @Test
+    void refusesADecisionThatWaitedAtTheOwner() {
+        // It waits for the latch of the first.
+        sendRefund();
+        recordLoss();
+        scenario.simulation.waitUntil("both are answered", () -> responses.size() == 2);
+
+        assertThat(responses.getLast())
+                .isInstanceOfSatisfying(
+                        Refusal.class, refusal -> assertThat(refusal.message()).contains("data loss was accepted"));
+        assertThat(scenario.refund(refund).isReplayed()).isTrue();
+    }
+
+    @Test
+    void answersNoReadBeforeTheLoggedDecisionCommits() {
+        recordLoss();
+        assertNoReadMissesRefund();
+    }
+
+    /** See {@code journal/decisions-across-a-data-loss.md}. */
+    @Test
+    @ExpectedToFail(message = "a read before the refund commits")
+    void answersNoReadBeforeTheLoggedDecisionCommitsIfTheMetadataIsLate() {
+        assertNoReadMissesRefund();
+    }
+
+    private void assertNoReadMissesRefund() {
+        // The search for kept outcomes begins after this time.
+        scenario.runForMillis(2_100);
+        List<Response> reads = scenario.cluster.getNodes().stream()
+                .map(node -> scenario.sendOnce(read, node.getId()))
+                .toList();
+        assertThat(responses).isEmpty();
+        scenario.simulation.waitUntil("the refund is answered", () -> !responses.isEmpty());
+
+        assertThat(responses.getFirst()).isInstanceOf(Decided.class);
+        assertThat(reads).as("a read before the refund commits").allMatch(Refusal.class::isInstance);
+        scenario.runForMillis(2_000);
+        assertThat(scenario.sendOnce(read, 1)).isInstanceOf(EventLookup.class);
+    }
+
+    private void sendRefund() {
+        scenario.simulation.clients.sendAttempt(refund, scenario.getOwnerId(0), 60_000, responses::add);
+        scenario.runForMillis(50);
+    }
+
+    private void recordLoss() {
+        scenario.cluster.getNodes().forEach(node -> node.recordReachedEpoch(Timelines.EPOCHS_PER_TIMELINE));
+    }
+}
