@@ -162,6 +162,21 @@ final class IncarnationTest {
     }
 
     @Test
+    void foundsNoIncarnationUntilOneOfTwoEmptyNodesIsRestored() throws Exception {
+        Path backups = createBackup();
+        Path restored = Files.createDirectory(directory.resolve("restored"));
+        try (var cluster = new InProcessCluster(
+                restored, "", new StoredBackups(backups).openBackup(null).createClusterId())) {
+            restoreNodes(cluster, backups, List.of(1));
+            assertThat(canFoundIncarnation(cluster, InProcessCluster.NODE_IDS)).isFalse();
+
+            cluster.deleteData(2, "");
+            restoreNodes(cluster, backups, List.of(2));
+            assertThat(canFoundIncarnation(cluster, InProcessCluster.NODE_IDS)).isTrue();
+        }
+    }
+
+    @Test
     void foundsNoSecondIncarnationWithANodeThatHasNeverStarted() throws Exception {
         Path backups = createBackup();
         Path restored = Files.createDirectory(directory.resolve("restored"));
