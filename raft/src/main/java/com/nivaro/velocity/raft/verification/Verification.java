@@ -13,6 +13,7 @@ import com.nivaro.velocity.raft.quorum.Membership;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -224,8 +225,17 @@ public final class Verification {
                     : "new replica: catching up with the log of node %s".formatted(context.getOwnerNodeId());
         }
         int sourceId = findCopySource();
-        boolean lacksSource = sourceId == NO_NODE && (isSuperseded() || isBehind(log.getLastPosition()));
-        List<Integer> silentIds = context.getConfiguration().getVoterIds().stream()
+        List<Integer> longerLogIds = peers.entrySet().stream()
+                .filter(entry -> entry.getValue().latestPosition().isAfter(log.getLastPosition()))
+                .map(Map.Entry::getKey)
+                .toList();
+        boolean lacksSource = sourceId == NO_NODE
+                && (isSuperseded()
+                        || isBehind(log.getLastPosition())
+                        || (isDataLossAccepted && !longerLogIds.isEmpty()));
+        List<Integer> silentIds = Stream.concat(
+                        context.getConfiguration().getVoterIds().stream(), longerLogIds.stream())
+                .distinct()
                 .filter(nodeId -> nodeId != context.nodeId
                         && (!peers.containsKey(nodeId)
                                 || ((lacksSource || lacksEvidence()) && !isAnswering(peers.get(nodeId)))))
@@ -291,7 +301,8 @@ public final class Verification {
                 && log.getDurableIndex() >= log.configurations.getLatestIndex()
                 && hasEnoughAnswers()
                 && (isDataLossAccepted
-                        ? listVoterPeers().stream()
+                        // The best log can be that of a node which this replica's old log does not list yet.
+                        ? peers.values().stream()
                                 .noneMatch(peer -> peer.answer().required().isAfter(durable)
                                         && peer.latestPosition().isAfter(durable))
                         : !(lacksEvidence() || isSuperseded() || isBehind(durable)));
