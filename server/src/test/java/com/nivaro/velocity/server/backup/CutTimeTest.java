@@ -2,6 +2,7 @@ package com.nivaro.velocity.server.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.server.InProcessCluster;
@@ -74,6 +75,16 @@ final class CutTimeTest {
         Instant endTime = Instant.now();
 
         assertThat(restoreBackup().getLostSince()).isBetween(earliestTime, endTime);
+    }
+
+    @Test
+    @ExpectedToFail(message = "cut_time, from which the age of the backup counts")
+    void datesABackupCorrectlyWhileAllClocksAreFast() throws Exception {
+        cluster.startAllNodes();
+
+        assertThat(takeBackup().cutTime())
+                .as("cut_time, from which the age of the backup counts")
+                .isBefore(Instant.now().plus(TOLERANCE));
     }
 
     private BackupSummary takeBackup() throws Exception {
