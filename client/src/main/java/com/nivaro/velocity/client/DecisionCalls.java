@@ -50,6 +50,9 @@ final class DecisionCalls {
         }
     }
 
+    /** {@code mayHaveLostQuotedBinding} is true if accepted data loss may have taken a binding of the quoted spelling. */
+    private record Spelling(String key, boolean mayHaveLostQuotedBinding) {}
+
     /** Validates the request, and then binds the spelling of its idempotency key that {@link #findStoredSpelling} chooses. */
     static CompletableFuture<DecisionResult> decide(Call call, String streamName, DecisionRequest request) {
         StreamCodec stream = call.cluster().getStream(streamName);
@@ -61,6 +64,7 @@ final class DecisionCalls {
         }
         return findStoredSpelling(call, stream, givenKey, ReadOptions.DEFAULTS)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(translateLookupFailure(failure)))
+                .thenApply(Spelling::key)
                 .thenCompose(boundKey -> {
                     if (!boundKey.equals(unquotedKey)) {
                         EncodedDecision quoted = encodeDecision(call, stream, request, boundKey);
@@ -160,8 +164,8 @@ final class DecisionCalls {
         stream.getDecisionIndex(decisionName);
         CompletableFuture<Optional<DecisionResult>> stored = needsLookup(stream, idempotencyKey)
                 ? findStoredSpelling(call, stream, idempotencyKey, options)
-                        .thenCompose(key -> findStoredOutcome(call, stream, key, options))
-                : findStoredOutcome(call, stream, idempotencyKey, options);
+                        .thenCompose(spelling -> findStoredOutcome(call, stream, spelling, options))
+                : findStoredOutcome(call, stream, new Spelling(idempotencyKey, false), options);
         return stored.thenApply(
                 found -> found.filter(outcome -> outcome.decision().equals(decisionName)));
     }
@@ -176,24 +180,25 @@ final class DecisionCalls {
      * The unquoted one still wins if it alone has an outcome in {@code stream}, or has one and was given. Nodes
      * bind no new quoted key, so the result holds until the decision runs. See journal/quoted-idempotency-keys.md.
      */
-    private static CompletableFuture<String> findStoredSpelling(
+    private static CompletableFuture<Spelling> findStoredSpelling(
             Call call, StreamCodec stream, String key, ReadOptions options) {
         String quotedKey = IdempotencyKeys.addQuotes(key);
         String unquotedKey = IdempotencyKeys.removeQuotes(key);
         if (!isWithinSizeLimit(quotedKey)) {
-            return CompletableFuture.completedFuture(unquotedKey);
+            return CompletableFuture.completedFuture(new Spelling(unquotedKey, false));
         }
         return findBinding(call, quotedKey, options).thenCompose(quotedBinding -> {
             if (quotedBinding.keyPartition.isEmpty()) {
-                return CompletableFuture.completedFuture(unquotedKey);
+                return CompletableFuture.completedFuture(new Spelling(unquotedKey, quotedBinding.mayFollowLoss()));
             }
-            return findStoredOutcome(call, stream, unquotedKey, options)
+            return findStoredOutcome(call, stream, new Spelling(unquotedKey, false), options)
                     .thenCombine(
-                            findStoredOutcome(call, stream, quotedKey, options),
+                            findStoredOutcome(call, stream, new Spelling(quotedKey, false), options),
                             (unquotedOutcome, quotedOutcome) ->
                                     unquotedOutcome.isPresent() && (quotedOutcome.isEmpty() || key.equals(unquotedKey))
                                             ? unquotedKey
-                                            : quotedKey);
+                                            : quotedKey)
+                    .thenApply(storedKey -> new Spelling(storedKey, false));
         });
     }
 
@@ -219,9 +224,9 @@ final class DecisionCalls {
     }
 
     private static CompletableFuture<Optional<DecisionResult>> findStoredOutcome(
-            Call call, StreamCodec stream, String idempotencyKey, ReadOptions options) {
+            Call call, StreamCodec stream, Spelling spelling, ReadOptions options) {
         ByteWriter query = new ByteWriter();
-        call.cluster().writePartitionKey(query, IDEMPOTENCY_KEY_LABEL, idempotencyKey);
+        call.cluster().writePartitionKey(query, IDEMPOTENCY_KEY_LABEL, spelling.key);
         query.writeVarLong(stream.getId());
         Request.Decoder<Optional<DecisionResult>> decoder = (answer, partition, nodeId) -> {
             ReadHeader.read(answer, partition);
@@ -231,11 +236,12 @@ final class DecisionCalls {
         };
         IntFunction<CompletableFuture<Optional<DecisionResult>>> outcomeReader = partition ->
                 call.submitRead(FrameType.READ_OUTCOME, partition, false, query, requireCurrent(options), decoder);
-        return findBinding(call, idempotencyKey, options)
+        return findBinding(call, spelling.key, options)
                 .thenCompose(binding -> binding.keyPartition
                         .map(outcomeReader::apply)
                         .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()))
-                        .thenCompose(outcome -> outcome.isEmpty() && binding.mayFollowLoss()
+                        .thenCompose(outcome -> outcome.isEmpty()
+                                        && (binding.mayFollowLoss() || spelling.mayHaveLostQuotedBinding)
                                 ? searchAllPartitions(call, outcomeReader)
                                         .thenApply(outcomes -> outcomes.stream().findFirst())
                                 : CompletableFuture.completedFuture(outcome)));

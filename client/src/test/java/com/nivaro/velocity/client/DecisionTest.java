@@ -7,6 +7,7 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -172,6 +173,24 @@ class DecisionTest extends FakeClusterFixture {
             }
         });
         assertThat(client.findOutcome(STREAM, decision, "r1").isPresent()).isEqualTo(expectedFound);
+    }
+
+    @Test
+    void findsAnOutcomeWhoseQuotedBindingWasLost() {
+        int lostPartition = cluster.layout.findPartition("\"r1\"");
+        assertThat(lostPartition).isNotEqualTo(cluster.layout.findPartition("r1"));
+        cluster.handler = request -> {
+            long epoch = request.partition() == lostPartition ? Timelines.EPOCHS_PER_TIMELINE : 1;
+            request.answerRead(epoch, writer -> {
+                if (request.type() == FrameType.READ_OUTCOME && request.partition() == 4) {
+                    writeOutcome(writer.writeBoolean(true), 0, 6);
+                } else {
+                    writer.writeBoolean(false);
+                }
+            });
+        };
+
+        assertThat(client.findOutcome(STREAM, "refund", "r1")).isPresent();
     }
 
     @Test

@@ -2,6 +2,7 @@ package com.nivaro.velocity.client;
 
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.AggregateValues;
@@ -60,8 +61,12 @@ record FakeRequest(
     }
 
     void answerRead(Consumer<ByteWriter> restWriter) {
-        answer(writer -> restWriter.accept(writer.writeVarLong(1)
-                .writeVarLong(5)
+        answerRead(1, restWriter);
+    }
+
+    void answerRead(long epoch, Consumer<ByteWriter> restWriter) {
+        answer(writer -> restWriter.accept(writer.writeVarLong(epoch)
+                .writeVarLong(Timelines.getOffsetGap(0, epoch) + 5)
                 .writeVarLong(AS_OF)
                 .writeBoolean(true)
                 .writeVarLong(3)));
