@@ -90,6 +90,18 @@ final class EventCalls {
     static CompletableFuture<ReadResult> readAggregates(
             Call call, StreamCodec stream, String keyName, String keyValue, ReadOptions options) {
         int keyIndex = stream.getKeyIndex(keyName);
+        if (keyIndex == 0 || !options.allowPartial()) {
+            return submitAggregateRead(call, stream, keyIndex, keyValue, options);
+        }
+        ReadOptions complete = new ReadOptions(
+                0, options.minPosition(), options.listSources(), options.timeout(), options.pinnedNodeId());
+        return call.retryWithoutWrittenOffsets(
+                firstCall -> submitAggregateRead(firstCall, stream, keyIndex, keyValue, options),
+                retryCall -> submitAggregateRead(retryCall, stream, keyIndex, keyValue, complete));
+    }
+
+    private static CompletableFuture<ReadResult> submitAggregateRead(
+            Call call, StreamCodec stream, int keyIndex, String keyValue, ReadOptions options) {
         ByteWriter query =
                 new ByteWriter(TYPICAL_QUERY_BYTES).writeVarLong(stream.getId()).writeVarLong(keyIndex);
         query.writeByte((options.listSources() ? RequestFlags.LIST_SOURCES : 0)

@@ -59,8 +59,9 @@ public final class VelocityClientBuilder {
     }
 
     /**
-     * Makes bounded-stale reads reflect every write that this client has had acknowledged. Off by default, because such
-     * reads then wait for replication, and fail on a cut-off replica. Turn it on instead of passing tokens by hand.
+     * Makes bounded-stale and partial reads reflect every write that this client has had acknowledged. Off by default,
+     * because such reads then wait for replication, and fail on a cut-off replica. Turn it on instead of passing tokens
+     * by hand.
      */
     public VelocityClientBuilder readYourWrites(boolean enabled) {
         readYourWrites = enabled;

@@ -14,6 +14,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadTest extends FakeClusterFixture {
     private static final ReadOptions BOUNDED_STALE = ReadOptions.DEFAULTS.withMaxStalenessMillis(50);
@@ -131,6 +133,37 @@ class ReadTest extends FakeClusterFixture {
         client.readAsync(STREAM, "merchant", "m1", options);
         assertThat(cluster.takeRequest(FrameType.READ_AGGREGATES, 2).getMinPositions())
                 .isEqualTo(offsets);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1_000})
+    void allowsAPartialAnswerOnlyWithTheOwnOffsets(long maxStalenessMillis) {
+        replaceClient(cluster.createBuilder().readYourWrites(true));
+        CompletableFuture<FakeRequest> partialRead = new CompletableFuture<>();
+        CompletableFuture<FakeRequest> completeRead = new CompletableFuture<>();
+        cluster.handler = request -> {
+            if (request.type() == FrameType.APPEND) {
+                request.answerAppend(7);
+            } else if (request.getMinPositions().isEmpty()) {
+                completeRead.complete(request);
+                request.answerAggregates();
+            } else {
+                // Accepted data loss has taken the append.
+                partialRead.complete(request);
+                request.refuse(ErrorCode.INVALID_TOKEN);
+            }
+        };
+        Token token = client.append(STREAM, FakeCluster.createEvent()).getToken();
+        CompletableFuture<ReadResult> result = client.readAsync(
+                STREAM,
+                "merchant",
+                "m1",
+                ReadOptions.DEFAULTS.withMaxStalenessMillis(maxStalenessMillis).withPartialAllowed());
+
+        // The staleness bound, the count of minimum positions, the stream, the key index and the flags.
+        assertThat(completeRead.join().body()).startsWith(0, 0, 0, 1, 0);
+        assertThat(partialRead.join().getMinPositions()).isEqualTo(token.getOffsets());
+        assertThat(result.join().missingSources()).isEmpty();
     }
 
     @Test

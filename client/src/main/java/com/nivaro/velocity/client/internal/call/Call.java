@@ -15,6 +15,7 @@ import com.nivaro.velocity.protocol.frame.ReadBounds;
 import com.nivaro.velocity.protocol.frame.UnroutedRequest;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +61,10 @@ public record Call(
                                 : failure)));
     }
 
-    /** Sends {@code query} after the freshness bounds that every read starts with. */
+    /**
+     * Sends {@code query} after the freshness bounds that every read starts with. The caller repeats a partial read with
+     * {@link #retryWithoutWrittenOffsets}, because that takes another query.
+     */
     public <T> CompletableFuture<T> submitRead(
             FrameType type,
             int partition,
@@ -68,17 +72,34 @@ public record Call(
             ByteWriter query,
             ReadConstraints options,
             Request.Decoder<T> decoder) {
-        if (options.maxStalenessMillis() == 0 || !hasWrittenOffsets()) {
+        if (options.maxStalenessMillis() == 0 || (secondaryKey && options.allowPartial())) {
             return submitReadOnce(type, partition, secondaryKey, query, options, decoder);
         }
-        // Accepted data loss can take a write of this client. A current read reflects all others without naming them.
+        return retryWithoutWrittenOffsets(
+                call -> call.submitReadOnce(type, partition, secondaryKey, query, options, decoder),
+                call -> call.submitReadOnce(
+                        type,
+                        partition,
+                        secondaryKey,
+                        query,
+                        new ReadConstraints.Fixed(0, options.minPosition(), options.pinnedNodeId()),
+                        decoder));
+    }
+
+    /**
+     * Accepted data loss can take a write of this client, whose offset {@code read} names. {@code currentRead} then
+     * reflects all others without naming them.
+     */
+    public <T> CompletableFuture<T> retryWithoutWrittenOffsets(
+            Function<Call, CompletableFuture<T>> read, Function<Call, CompletableFuture<T>> currentRead) {
+        if (!hasWrittenOffsets()) {
+            return read.apply(this);
+        }
         Call untimedCall = new Call(submitter, cluster, deadlineNanos);
-        ReadConstraints current = new ReadConstraints.Fixed(0, options.minPosition(), options.pinnedNodeId());
-        return untimedCall
-                .submitReadOnce(type, partition, secondaryKey, query, options, decoder)
+        return read.apply(untimedCall)
                 .exceptionallyCompose(failure ->
                         failure instanceof VelocityException refusal && refusal.getCode() == ErrorCode.INVALID_TOKEN
-                                ? untimedCall.submitReadOnce(type, partition, secondaryKey, query, current, decoder)
+                                ? currentRead.apply(untimedCall)
                                 : CompletableFuture.failedFuture(failure));
     }
 
@@ -90,12 +111,13 @@ public record Call(
             ReadConstraints options,
             Request.Decoder<T> decoder) {
         ByteWriter body = new ByteWriter(query.getSize() + TYPICAL_BOUNDS_BYTES);
-        boolean hasMinPosition = writeBounds(body, partition, secondaryKey, options);
+        boolean mayOmitWrites = options.maxStalenessMillis() > 0 || (secondaryKey && options.allowPartial());
+        boolean hasMinPosition = writeBounds(body, partition, secondaryKey, options, mayOmitWrites);
         body.writeBytes(query.getArray(), 0, query.getSize());
         if (cluster.hasClearValue(type, body)) {
             // The partition is unknown, so the minimum positions of all are sent.
             body.clear();
-            writeBounds(body, partition, true, options);
+            writeBounds(body, partition, true, options, mayOmitWrites);
             body.writeBytes(query.getArray(), 0, query.getSize());
             return submitUnrouted(type, partition, body, options.pinnedNodeId(), decoder);
         }
@@ -171,7 +193,8 @@ public record Call(
     }
 
     /** Only a secondary key depends on partitions other than its own. Returns whether any position was written. */
-    private boolean writeBounds(ByteWriter body, int partition, boolean secondaryKey, ReadConstraints options) {
+    private boolean writeBounds(
+            ByteWriter body, int partition, boolean secondaryKey, ReadConstraints options, boolean mayOmitWrites) {
         Token token = options.minPosition();
         if (token != null) {
             token.requireCluster(cluster.getLayout());
@@ -179,9 +202,8 @@ public record Call(
         int firstPartition = secondaryKey ? 0 : partition;
         long[] offsets = new long[secondaryKey ? cluster.getLayout().getPartitionCount() : 1];
         for (int index = 0; index < offsets.length; index++) {
-            // A read without staleness reflects the client's acknowledged writes anyway.
-            long writtenOffset =
-                    options.maxStalenessMillis() > 0 ? cluster.getWrittenOffset(firstPartition + index) : 0;
+            // Any other read reflects the client's acknowledged writes anyway.
+            long writtenOffset = mayOmitWrites ? cluster.getWrittenOffset(firstPartition + index) : 0;
             offsets[index] = Math.max(writtenOffset, token == null ? 0 : token.getOffset(firstPartition + index));
         }
         return ReadBounds.write(body, options.maxStalenessMillis(), firstPartition, offsets, token);

@@ -10,7 +10,12 @@ public interface ReadConstraints {
     ReadConstraints CURRENT = new Fixed(0, null, NodeAddress.NO_NODE);
 
     /** The constraints of the client's own reads. */
-    record Fixed(long maxStalenessMillis, @Nullable Token minPosition, int pinnedNodeId) implements ReadConstraints {}
+    record Fixed(long maxStalenessMillis, @Nullable Token minPosition, int pinnedNodeId) implements ReadConstraints {
+        @Override
+        public boolean allowPartial() {
+            return false;
+        }
+    }
 
     long maxStalenessMillis();
 
@@ -18,4 +23,6 @@ public interface ReadConstraints {
     Token minPosition();
 
     int pinnedNodeId();
+
+    boolean allowPartial();
 }
