@@ -7,6 +7,7 @@
 **Cause.** `SchemaEffects` matched existing columns by their computation, but the reports of incomplete aggregates by name.
 
 **Fix.** A column is incomplete if every present aggregate that has it is reported so. This also covers an `avg` that is built on such a sum.
+The first fix took the names from the history, which records no renames, and another independent test got past it with one more version.
 
 **Test.** `SchemaEffectsTest.refusesToAwaitAnIncompleteLifetimeAggregateUnderANewName` failed before.
 

@@ -228,8 +228,13 @@ public final class SchemaEffects {
 
     /** Reports have the present names, and {@code aggregate} can share their columns under another. */
     private boolean hasIncompleteColumn(KeyDefinition key, AggregateDefinition aggregate) {
+        List<AggregateDefinition> present = Stream.of(before.getStreams(), before.getDeclaredStreams())
+                .flatMap(streams -> streams.get(key.streamId()).keys().stream())
+                .filter(other -> other.index() == key.index())
+                .flatMap(other -> other.aggregates().stream())
+                .toList();
         return Column.listColumns(aggregate).stream()
-                .anyMatch(column -> before.getHistory().listAggregates(key).stream()
+                .anyMatch(column -> present.stream()
                         .filter(existing -> Column.listColumns(existing).contains(column))
                         .allMatch(existing -> isReportedIncomplete(key, existing)));
     }

@@ -98,14 +98,16 @@ class SchemaEffectsTest {
                 .hasMessageContaining("can never be complete");
     }
 
-    @Test
-    void refusesToAwaitAnIncompleteLifetimeAggregateUnderANewName() {
+    @ParameterizedTest
+    @CsvSource({"total", "renamed", "other"})
+    void refusesToAwaitAnIncompleteLifetimeAggregateUnderANewName(String servingName) {
         Schema first = Schema.parse(TEMPLATE.formatted("1h"), "1.yaml");
         String text = TEMPLATE.formatted("lifetime");
-        Schema before = first.parseSuccessor(new SchemaSource(text.replace("spend", "total"), false), "2.yaml");
+        Schema before = first.parseSuccessor(new SchemaSource(text.replace("spend", "total"), false), "2.yaml")
+                .parseSuccessor(new SchemaSource(text.replace("spend", servingName), false), "3.yaml");
         String renamedText = text.replace("spend", "renamed")
                 + "    decisions: {check: {target: key, require: [{condition: aggregates.renamed < 9, reason: high}]}}";
-        Schema after = before.parseSuccessor(new SchemaSource(renamedText, false), "3.yaml");
+        Schema after = before.parseSuccessor(new SchemaSource(renamedText, false), "4.yaml");
         try (TestReplica replica = new TestReplica(first, 0, 1, 1)) {
             byte[] body = new Requests(first, 0).encodeAppend("e", "c", TIME, Map.of("amount", 1));
             replica.executeWrite(FrameType.APPEND, body, TIME);
