@@ -1,5 +1,6 @@
 package com.nivaro.velocity.cli;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -89,6 +90,30 @@ final class NodeCertificateTest {
         try (NodeTls tls = new NodeTls(files, "127.0.0.1")) {
             assertThat(tls.getRemainingValidity()).isBetween(Duration.ofDays(9), Duration.ofDays(10));
         }
+    }
+
+    @Test
+    void rejectsAKeyWithWhichNoHandshakeSucceeds() throws IOException {
+        for (String curve : List.of("secp384r1", "secp521r1")) {
+            generateKeyPair(curve, "-groupname", curve, "-dname", "CN=node", "-ext", "san=ip:127.0.0.1");
+            authority.issueCertificate(curve, "127.0.0.1");
+        }
+        installCertificate("own");
+        try (NodeTls tls = createNodeTls("installed")) {
+            installCertificate("secp384r1");
+            tls.reloadFiles();
+            assertThat(tls.hasRejectedFiles()).isFalse();
+
+            installCertificate("secp521r1");
+            tls.reloadFiles();
+            assertThat(tls.hasRejectedFiles()).isTrue();
+        }
+        assertThatThrownBy(() -> createNodeTls("installed")).hasMessageContainingAll("tls.key", "handshake", "P-384");
+    }
+
+    private static void installCertificate(String name) throws IOException {
+        Files.copy(authority.getCertificateFile(name), authority.getCertificateFile("installed"), REPLACE_EXISTING);
+        Files.copy(authority.getKeyFile(name), authority.getKeyFile("installed"), REPLACE_EXISTING);
     }
 
     /** As replication and the clients inside a node do. */

@@ -68,10 +68,14 @@ record TlsContexts(
                 "key",
                 files.keyFile(),
                 () -> buildContexts(
-                        Certificates.parsePrivateKey(contents.key(), chain[0].getPublicKey()), chain, authorities));
+                        Certificates.parsePrivateKey(contents.key(), chain[0].getPublicKey()),
+                        chain,
+                        authorities,
+                        host));
     }
 
-    private static TlsContexts buildContexts(PrivateKey key, X509Certificate[] chain, X509Certificate[] authorities)
+    private static TlsContexts buildContexts(
+            PrivateKey key, X509Certificate[] chain, X509Certificate[] authorities, String host)
             throws GeneralSecurityException, IOException {
         SslContextBuilder server = SslContextBuilder.forServer(key, chain)
                 .trustManager(authorities)
@@ -79,7 +83,7 @@ record TlsContexts(
         SslContextBuilder client = SslContextBuilder.forClient()
                 .keyManager(key, chain)
                 .trustManager(new PeerTrustManager(Certificates.createTrustManager(authorities)));
-        return new TlsContexts(
+        TlsContexts contexts = new TlsContexts(
                 chain[0],
                 Certificates.findExpiry(chain, authorities),
                 server.clientAuth(ClientAuth.OPTIONAL).build(),
@@ -88,6 +92,8 @@ record TlsContexts(
                 ((JdkSslContext) client.sslProvider(SslProvider.JDK).build())
                         .context()
                         .getSocketFactory());
+        HandshakeCheck.requireHandshake(contexts.client(), contexts.binaryServer(), host);
+        return contexts;
     }
 
     private static <T> T runStep(String setting, Path file, Step<T> step) {
