@@ -1,6 +1,7 @@
 package com.nivaro.velocity.testkit.cluster;
 
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
@@ -30,17 +31,23 @@ public final class ClusterScaler {
         this.progress = progress;
     }
 
-    /** Returns the zones for {@code nodeCount} more nodes: each goes to a zone that has the fewest. */
+    /**
+     * Returns the zones for {@code nodeCount} more nodes: first those of local nodes whose addition was interrupted,
+     * and for each other node a zone that has the fewest.
+     */
     public List<String> chooseZones(int nodeCount) {
+        ClusterLayout layout = client.getMetadata().layout();
         List<String> zones = new ArrayList<>(
-                client.getLayout().getNodes().stream().map(NodeAddress::zone).toList());
+                layout.getNodes().stream().map(NodeAddress::zone).toList());
         int existingCount = zones.size();
-        for (int index = 0; index < nodeCount; index++) {
-            zones.add(Collections.min(
-                    client.getLayout().getZones(),
-                    Comparator.comparingInt(zone -> Collections.frequency(zones, zone))));
+        if (localCluster != null) {
+            localCluster.getMembership().listPendingNodes(layout).forEach(node -> zones.add(node.zone()));
         }
-        return zones.subList(existingCount, zones.size());
+        while (zones.size() < existingCount + nodeCount) {
+            zones.add(Collections.min(
+                    layout.getZones(), Comparator.comparingInt(zone -> Collections.frequency(zones, zone))));
+        }
+        return zones.subList(existingCount, existingCount + nodeCount);
     }
 
     /** As {@link #startLocalNodes}, and waits until the new nodes serve. */
@@ -62,7 +69,7 @@ public final class ClusterScaler {
                 .addNodes(
                         zones,
                         drainedNodeIds,
-                        Objects.requireNonNull(state.get()).removedNodeIds(),
+                        Objects.requireNonNull(state.get()),
                         nodes -> state.set(submitRebalance(nodes, drainedNodeIds)));
         return Objects.requireNonNull(state.get());
     }

@@ -1,6 +1,8 @@
 package com.nivaro.velocity.testkit.cluster;
 
 import com.nivaro.velocity.client.VelocityClientBuilder;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.testkit.os.CpuSet;
 import com.nivaro.velocity.testkit.os.DetachedProcess;
@@ -14,20 +16,31 @@ import java.util.stream.Stream;
 record LocalMembership(LocalCluster cluster, ClusterFiles files) {
     /**
      * Passes the addresses of new nodes to {@code registration}, then starts them. A new
-     * node gets the settings of an existing one, and the CPUs of the one that it replaces.
+     * node gets the settings of an existing one, and the CPUs of the one that it replaces. A
+     * {@linkplain #listPendingNodes pending node} of a requested zone is used before a new id.
      */
     void addNodes(
             List<String> zones,
             List<Integer> replacedNodeIds,
-            List<Integer> removedNodeIds,
+            MetadataState metadata,
             Consumer<List<NodeAddress>> registration) {
         List<LocalNode> newNodes = new ArrayList<>();
         files.runLocked(() -> {
             ClusterState state = files.readState();
-            int nodeId = Stream.concat(state.nodes().stream().map(LocalNode::id), removedNodeIds.stream())
+            List<NodeAddress> pendingNodes = new ArrayList<>(listPendingNodes(metadata.layout()));
+            int maxNodeId = Stream.of(
+                            state.nodes().stream().map(LocalNode::id),
+                            metadata.layout().getNodes().stream().map(NodeAddress::id),
+                            metadata.removedNodeIds().stream())
+                    .flatMap(ids -> ids)
                     .reduce(0, Math::max);
             for (String zone : zones) {
-                nodeId = state.plan().findNodeIdWithFreePorts(nodeId + 1);
+                int pendingIndex =
+                        pendingNodes.stream().map(NodeAddress::zone).toList().indexOf(zone);
+                int nodeId = pendingIndex >= 0
+                        ? pendingNodes.remove(pendingIndex).id()
+                        : state.plan().findNodeIdWithFreePorts(maxNodeId + 1);
+                maxNodeId = Math.max(maxNodeId, nodeId);
                 int cpuPosition = state.nodes().size() + newNodes.size() + 1;
                 String cpus = newNodes.size() < replacedNodeIds.size()
                         ? state.getNode(replacedNodeIds.get(newNodes.size())).cpus()
@@ -44,6 +57,17 @@ record LocalMembership(LocalCluster cluster, ClusterFiles files) {
             files.writeState(newState);
         });
         newNodes.forEach(node -> cluster.startNode(node.id()));
+    }
+
+    /** Returns the nodes that an interrupted {@link #addNodes} has put in {@code layout}, but not in the state file. */
+    List<NodeAddress> listPendingNodes(ClusterLayout layout) {
+        ClusterState state = files.readState();
+        return layout.getNodes().stream()
+                .filter(node -> state.nodes().stream().noneMatch(localNode -> localNode.id() == node.id()))
+                // A node with another port, or whose port is in use, is one that the operator starts.
+                .filter(node -> node.port() == state.plan().getPort(node.id())
+                        && state.plan().findNodeIdWithFreePorts(node.id()) == node.id())
+                .toList();
     }
 
     /** Stops nodes that the cluster has removed, and deletes their data. Their logs stay. */
