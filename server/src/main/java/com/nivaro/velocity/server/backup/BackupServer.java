@@ -104,12 +104,11 @@ public final class BackupServer implements AutoCloseable {
     }
 
     /**
-     * Reads the ticket and the partition that follow HELLO, and returns the handler of the connection's streams.
+     * Reads the partition that follows {@code ticket} in HELLO, and returns the handler of the connection's streams.
      *
      * @throws VelocityException unless the node retains those files
      */
-    public Consumer<ChannelStreams> acceptDownload(ByteReader hello) {
-        BackupTicket ticket = BackupTicket.read(hello);
+    public Consumer<ChannelStreams> acceptDownload(BackupTicket ticket, ByteReader hello) {
         int partition = hello.readVarInt();
         if (findSnapshot(ticket, partition) == null) {
             throw new VelocityException(

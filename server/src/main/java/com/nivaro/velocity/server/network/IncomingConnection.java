@@ -4,6 +4,7 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.BackupTicket;
 import com.nivaro.velocity.protocol.frame.FrameBuffer;
 import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.protocol.frame.Responses;
@@ -16,12 +17,15 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** A connection whose HELLO has arrived. Any thread can answer or close it; the rest is for the acceptor's thread. */
 public final class IncomingConnection {
     private static final String INITIALIZATION_OPERATION = "binary:INITIALIZATION";
+    private static final long CREDENTIAL_CHECK_INTERVAL_MILLIS = 100;
 
     private final NetworkContext context;
     private final FrameHandler helloHandler;
@@ -55,6 +59,25 @@ public final class IncomingConnection {
         context.security()
                 .requireAccess(caller, Access.ADMINISTER_CLUSTER, Principal.ALL_STREAMS, INITIALIZATION_OPERATION);
         context.security().recordAdminAction(caller, INITIALIZATION_OPERATION, "");
+    }
+
+    /**
+     * Throws {@link VelocityException} unless the credential that {@code ticket} is bound to is unchanged, and closes
+     * the connection once it changes.
+     */
+    public void authorizeBackup(BackupTicket ticket) {
+        Caller caller = context.security().authenticateTicket(ticket, channel.remoteAddress());
+        Future<?> credentialCheck = channel.eventLoop()
+                .scheduleWithFixedDelay(
+                        () -> {
+                            if (!context.security().isCurrent(caller)) {
+                                closeConnection();
+                            }
+                        },
+                        CREDENTIAL_CHECK_INTERVAL_MILLIS,
+                        CREDENTIAL_CHECK_INTERVAL_MILLIS,
+                        TimeUnit.MILLISECONDS);
+        channel.closeFuture().addListener(_ -> credentialCheck.cancel(false));
     }
 
     /** Answers the HELLO, and closes the connection. */

@@ -7,6 +7,7 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.frame.BackupTicket;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Responses;
 import java.util.List;
@@ -68,6 +69,9 @@ public final class FrameAuthorizer {
             if (access == Access.ADMINISTER_CLUSTER) {
                 security.requireAccess(caller, access, Principal.ALL_STREAMS, describeOperation(type));
                 security.recordAdminAction(caller, describeOperation(type), describeAction(type, partition, reader));
+                if (type == FrameType.BACKUP_STEP) {
+                    security.recordBackupCaller(BackupTicket.read(reader), caller);
+                }
             } else if (access.isGrantedBy(access.isPerStream() ? wildcardRoleMask : combinedRoleMask)) {
                 unconditionalFlags[code] = true;
             } else {

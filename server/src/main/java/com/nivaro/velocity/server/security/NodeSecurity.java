@@ -5,6 +5,7 @@ import com.nivaro.velocity.client.admin.SecurityProblems;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.frame.BackupTicket;
 import com.nivaro.velocity.protocol.hashing.StreamHashing;
 import com.nivaro.velocity.server.config.ClusterSecret;
 import com.nivaro.velocity.server.config.SecurityConfig;
@@ -32,6 +33,7 @@ public final class NodeSecurity implements AutoCloseable {
     private final @Nullable String nodeCredentialHash;
     private final BrowserGuard browserGuard;
     private final ScheduledExecutorService scheduler;
+    private final BackupCallers backupCallers = new BackupCallers();
 
     /** Throws {@link IOException} if the audit log is unwritable, and {@code ConfigException} for invalid credentials. */
     public NodeSecurity(SecurityConfig config, int nodeId) throws IOException {
@@ -76,11 +78,25 @@ public final class NodeSecurity implements AutoCloseable {
         if (principal == null) {
             String message = secret == null ? "a credential is required" : "the credential is unknown or revoked";
             String revokedName = credentials == null ? null : credentials.findName(hash);
-            audit.recordRefusal(
-                    new AuditRecord(Instant.now(), "unauthenticated", revokedName, address, operation, message));
-            throw new VelocityException(ErrorCode.UNAUTHENTICATED, message);
+            throw recordAuthenticationFailure(revokedName, address, operation, message);
         }
         return new Caller(principal, hash, address);
+    }
+
+    /** Binds {@code ticket} to the credential of {@code caller}, unless it is bound already. */
+    void recordBackupCaller(BackupTicket ticket, Caller caller) {
+        backupCallers.recordCaller(ticket, caller);
+    }
+
+    /** Returns the caller bound to {@code ticket}, or throws {@link ErrorCode#UNAUTHENTICATED} unless it is current. */
+    public Caller authenticateTicket(BackupTicket ticket, @Nullable SocketAddress address) {
+        Caller caller = backupCallers.findCaller(ticket);
+        if (caller == null || !isCurrent(caller)) {
+            String message = "the credential that started the backup is unknown or revoked, or its roles have changed";
+            String name = caller == null ? null : caller.principal().name();
+            throw recordAuthenticationFailure(name, address, "binary:BACKUP", message);
+        }
+        return caller;
     }
 
     /** Throws {@link ErrorCode#FORBIDDEN} if an HTTP request needs no credential, and may come from a foreign web page. */
@@ -144,6 +160,14 @@ public final class NodeSecurity implements AutoCloseable {
     public void close() {
         scheduler.close();
         audit.flushRecords();
+    }
+
+    /** Returns the exception for the caller. */
+    private VelocityException recordAuthenticationFailure(
+            @Nullable String credentialName, @Nullable SocketAddress address, String operation, String message) {
+        audit.recordRefusal(
+                new AuditRecord(Instant.now(), "unauthenticated", credentialName, address, operation, message));
+        return new VelocityException(ErrorCode.UNAUTHENTICATED, message);
     }
 
     /** The time of a lookup can reveal a prefix of the hash, which does not help to find the secret. */

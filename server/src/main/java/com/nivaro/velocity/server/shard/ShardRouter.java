@@ -1,6 +1,7 @@
 package com.nivaro.velocity.server.shard;
 
 import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.frame.BackupTicket;
 import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.server.metadata.ClusterView;
 import com.nivaro.velocity.server.network.ChannelStreams;
@@ -9,15 +10,15 @@ import com.nivaro.velocity.server.network.IncomingConnection;
 import com.nivaro.velocity.server.network.peer.PeerMonitor;
 import com.nivaro.velocity.server.security.Caller;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 
 /**
  * Hands each connection of a running node to its shard's thread, to the metadata thread or to a file transfer.
  *
  * @param transferHandler gets the peer's id, must not block, and closes the streams when it is done
- * @param backupAuthorizer reads the rest of HELLO, and returns such a handler or throws
+ * @param backupAuthorizer reads what follows the ticket in HELLO, and returns such a handler or throws
  */
 public record ShardRouter(
         ClusterView view,
@@ -25,7 +26,7 @@ public record ShardRouter(
         List<ShardThread> shards,
         MetadataThread metadata,
         ObjIntConsumer<ChannelStreams> transferHandler,
-        Function<ByteReader, Consumer<ChannelStreams>> backupAuthorizer)
+        BiFunction<BackupTicket, ByteReader, Consumer<ChannelStreams>> backupAuthorizer)
         implements ConnectionRouter {
     /** Bounds how long one connection can delay the others, and the shard's timers. */
     private static final int CLIENT_READS_PER_ITERATION = 1;
@@ -65,7 +66,12 @@ public record ShardRouter(
                 int nodeId = connection.authenticateNode(hello, rest);
                 connection.startTransfer(streams -> transferHandler.accept(streams, nodeId));
             }
-            case BACKUP -> connection.startTransfer(backupAuthorizer.apply(rest));
+            case BACKUP -> {
+                BackupTicket ticket = BackupTicket.read(rest);
+                Consumer<ChannelStreams> handler = backupAuthorizer.apply(ticket, rest);
+                connection.authorizeBackup(ticket);
+                connection.startTransfer(handler);
+            }
         }
     }
 }
