@@ -16,9 +16,12 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaStorage implements PartitionStorage {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStorage.class);
     private static final int MAINTENANCE_RETRY_FACTOR = 20;
+    private static final long RETRY_INTERVAL_MILLIS = 1_000;
 
     private enum Work {
         CHECKPOINT("write a checkpoint"),
@@ -61,6 +65,7 @@ public final class ReplicaStorage implements PartitionStorage {
     private final BackupStorage backupStorage;
     private final Map<Work, String> failuresByWork = new ConcurrentSkipListMap<>();
     private final AtomicBoolean isMaintaining = new AtomicBoolean();
+    private final Set<Work> scheduledRetries = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean lacksDictionaries = new AtomicBoolean(true);
     private volatile long nextMaintenanceNanos = MonotonicClock.nanoTime();
 
@@ -120,8 +125,36 @@ public final class ReplicaStorage implements PartitionStorage {
         RecordReads.startReads(
                 keys,
                 threads.lookupPool,
-                part -> tryCompute(Work.LOOKUP, () -> stored.store().readRecords(part)),
+                this::tryReadRecords,
                 values -> shardExecutor.execute(() -> callback.accept(values)));
+    }
+
+    private @Nullable List<byte @Nullable []> tryReadRecords(List<byte[]> keys) {
+        List<byte @Nullable []> values =
+                tryCompute(Work.LOOKUP, () -> stored.store().readRecords(keys));
+        if (values == null) {
+            List<byte[]> failedKeys = List.copyOf(keys);
+            scheduleRetry(Work.LOOKUP, () -> tryReadRecords(failedKeys));
+        }
+        return values;
+    }
+
+    /** Only a success ends the reported failure, and a follower or an idle replica may get no further work of that kind. */
+    private void scheduleRetry(Work work, Runnable attempt) {
+        if (scheduledRetries.add(work)) {
+            CompletableFuture.delayedExecutor(RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, threads.lookupPool)
+                    .execute(() -> runRetry(work, attempt));
+        }
+    }
+
+    private void runRetry(Work work, Runnable attempt) {
+        scheduledRetries.remove(work);
+        if (!stored.store().isClosed() && failuresByWork.containsKey(work)) {
+            if (!hasDamage()) {
+                attempt.run();
+            }
+            scheduleRetry(work, attempt);
+        }
     }
 
     @Override
@@ -151,6 +184,10 @@ public final class ReplicaStorage implements PartitionStorage {
     public void scanRecords(RecordScan scan, Consumer<Boolean> callback) {
         threads.lookupPool.execute(() -> {
             boolean isComplete = tryRun(Work.LOOKUP, () -> stored.store().scanRecords(scan));
+            if (!isComplete && hasDamage()) {
+                // A damaged owner hands over its backfill. Clearing the damage verifies all that the scan has read.
+                scheduleRetry(Work.LOOKUP, () -> failuresByWork.remove(Work.LOOKUP));
+            }
             shardExecutor.execute(() -> callback.accept(isComplete));
         });
     }
@@ -221,6 +258,7 @@ public final class ReplicaStorage implements PartitionStorage {
         Boolean hasRun = tryCompute(Work.MAINTENANCE, this::tryRunMaintenanceStep);
         if (hasRun == null) {
             nextMaintenanceNanos = startNanos + MAINTENANCE_RETRY_FACTOR * (MonotonicClock.nanoTime() - startNanos);
+            scheduleRetry(Work.MAINTENANCE, this::startMaintenance);
         }
         if (hasRun != null && hasRun) {
             submitMaintenance();

@@ -299,6 +299,10 @@ public final class PartitionStore implements CheckpointContent, AutoCloseable {
         }
     }
 
+    public boolean isClosed() {
+        return openFailure == null && store == null;
+    }
+
     /** Reads every file in full, without pacing, and records any damage. */
     public void verifyChecksums() throws IOException {
         try {
