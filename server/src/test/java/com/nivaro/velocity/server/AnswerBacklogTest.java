@@ -24,11 +24,14 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One connection asks for 72 MB of answers at once, and reads them later than the node can produce them. */
 @Tag("extended")
 class AnswerBacklogTest {
     private static final int REQUEST_COUNT = 300;
+    private static final int DELAYED_RESPONSE_COUNT = 50;
     private static final int MAX_ATTEMPT_COUNT = 60;
 
     private static InProcessCluster cluster;
@@ -65,22 +68,24 @@ class AnswerBacklogTest {
 
     @Test
     void answersEveryRead() throws IOException, InterruptedException {
-        assertThat(sendRequests(FrameType.READ_AGGREGATES, (body, _) -> {
+        assertThat(sendRequests(FrameType.READ_AGGREGATES, 0, (body, _) -> {
                     ReadBounds.write(body, 0, 0, new long[] {0});
                     PackedText.write(body.writeVarLong(0).writeVarLong(0).writeByte(0), "card");
                 }))
                 .containsOnly(Responses.STATUS_OK);
     }
 
-    @Test
-    void respondsToEveryWrite() throws IOException, InterruptedException {
+    /** With the delay, the client reads one flush for longer than it may read nothing. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void respondsToEveryWrite(int readDelayMillis) throws IOException, InterruptedException {
         List<Integer> loggedStatuses = List.of(Responses.STATUS_OK, ErrorCode.OUTCOME_UNKNOWN.getWireCode());
         List<Integer> statuses;
         int attemptCount = 0;
         // A follower that is not current yet refuses to forward.
         do {
-            statuses = sendRequests(FrameType.APPEND, (body, index) -> {
-                PackedText.write(body.writeVarLong(0).writeByte(0), "e" + index);
+            statuses = sendRequests(FrameType.APPEND, readDelayMillis, (body, index) -> {
+                PackedText.write(body.writeVarLong(0).writeByte(0), "e" + readDelayMillis + "-" + index);
                 PackedText.write(body, "card");
             });
         } while (!loggedStatuses.containsAll(statuses) && ++attemptCount < MAX_ATTEMPT_COUNT);
@@ -88,7 +93,8 @@ class AnswerBacklogTest {
     }
 
     /** Returns the statuses, and throws if the node closes the connection. The only shard of node 3 has every partition. */
-    private static List<Integer> sendRequests(FrameType type, ObjIntConsumer<ByteWriter> bodyEncoder)
+    private static List<Integer> sendRequests(
+            FrameType type, int readDelayMillis, ObjIntConsumer<ByteWriter> bodyEncoder)
             throws IOException, InterruptedException {
         ByteWriter output = RawConnection.createClientHello();
         for (int index = 0; index < REQUEST_COUNT; index++) {
@@ -103,6 +109,7 @@ class AnswerBacklogTest {
             List<Integer> statuses = new ArrayList<>();
             while (statuses.size() < REQUEST_COUNT) {
                 statuses.add(RawConnection.readResponse(socket).readByte());
+                Thread.sleep(statuses.size() <= DELAYED_RESPONSE_COUNT ? readDelayMillis : 0);
             }
             return statuses;
         }

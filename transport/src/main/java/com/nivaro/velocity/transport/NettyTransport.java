@@ -1,6 +1,7 @@
 package com.nivaro.velocity.transport;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
@@ -47,6 +48,12 @@ public final class NettyTransport {
     public static boolean isInputDrained(Channel channel) {
         RecvByteBufAllocator.Handle handle = channel.unsafe().recvBufAllocHandle();
         return handle.lastBytesRead() < handle.attemptedBytesRead();
+    }
+
+    /** Returns the sent bytes of a partly sent buffer, which Netty still counts as pending. Only for the channel's event loop. */
+    public static long getPartlySentBytes(Channel channel) {
+        ChannelOutboundBuffer output = channel.unsafe().outboundBuffer();
+        return output == null ? 0 : output.currentProgress();
     }
 
     public static Class<? extends Channel> getChannelClass() {

@@ -4,12 +4,16 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.server.network.InputDelayTracker;
+import com.nivaro.velocity.server.threads.ProcessPauses;
 import com.nivaro.velocity.server.tls.NodeTls;
+import com.nivaro.velocity.transport.NettyTransport;
 import com.nivaro.velocity.transport.TlsHandlers;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMethod;
@@ -51,12 +55,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         DRAIN
     }
 
+    private record WaitingMessage(Object message, long arrivalNanos) {}
+
     private final ApiHandler api;
     private final BufferBudget budget;
     private final boolean requiresTls;
+    private final InputDelayTracker delayTracker;
 
     /** Decoded messages, and the end of the input, that wait for the current response. */
-    private final Queue<Object> waitingMessages = new ArrayDeque<>();
+    private final Queue<WaitingMessage> waitingMessages = new ArrayDeque<>();
 
     /** The request whose body is arriving; null while a refused body is being discarded. */
     private @Nullable HttpRequest request;
@@ -76,10 +83,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private boolean receivingBody;
     private boolean keepAlive = true;
 
-    HttpConnection(ApiHandler api, BufferBudget budget, boolean requiresTls) {
+    HttpConnection(ApiHandler api, BufferBudget budget, boolean requiresTls, EventLoop loop) {
         this.api = api;
         this.budget = budget;
         this.requiresTls = requiresTls;
+        delayTracker = new InputDelayTracker(MonotonicClock::nanoTime, task -> {
+            if (!loop.isShutdown()) {
+                loop.schedule(task, 0, TimeUnit.NANOSECONDS);
+            }
+        });
+        delayTracker.recordResumption();
     }
 
     /** Returns 0 or less if {@code channel} executes a request or is not initialized yet. Thread-safe. */
@@ -90,12 +103,22 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+        delayTracker.recordInput();
+        long nowNanos = MonotonicClock.nanoTime();
+        long arrivalNanos = nowNanos - delayTracker.getMaxDelayNanos(nowNanos);
         if (responding || !waitingMessages.isEmpty()) {
-            waitingMessages.add(message);
+            waitingMessages.add(new WaitingMessage(message, arrivalNanos));
             context.channel().config().setAutoRead(false);
         } else {
-            receiveMessage(context, message);
+            receiveMessage(context, message, arrivalNanos);
         }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        Channel channel = context.channel();
+        delayTracker.recordReadEnd(
+                NettyTransport.isInputDrained(channel), !channel.config().isAutoRead());
     }
 
     @Override
@@ -114,7 +137,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        waitingMessages.forEach(ReferenceCountUtil::release);
+        waitingMessages.forEach(waiting -> ReferenceCountUtil.release(waiting.message()));
         waitingMessages.clear();
         if (!responding) {
             releaseBufferedBytes();
@@ -129,7 +152,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         context.close();
     }
 
-    private void receiveMessage(ChannelHandlerContext context, Object message) {
+    private void receiveMessage(ChannelHandlerContext context, Object message, long arrivalNanos) {
+        context.channel().attr(ProcessPauses.ARRIVAL_NANOS).set(arrivalNanos);
         try {
             if (!(message instanceof HttpObject part) || !context.channel().isActive()) {
                 context.close();
@@ -274,7 +298,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void receiveWaitingMessages(ChannelHandlerContext context) {
         while (!responding && !waitingMessages.isEmpty()) {
-            receiveMessage(context, waitingMessages.remove());
+            WaitingMessage waiting = waitingMessages.remove();
+            receiveMessage(context, waiting.message(), waiting.arrivalNanos());
+        }
+        if (waitingMessages.isEmpty()) {
+            delayTracker.recordResumption();
         }
         context.channel().config().setAutoRead(waitingMessages.isEmpty());
     }

@@ -211,7 +211,7 @@ public final class HttpGateway implements AutoCloseable {
                             // Input does not count as activity, so a caller cannot keep a connection by sending slowly.
                             new IdleStateHandler(0, IDLE_TIMEOUT_SECONDS, 0),
                             new LongLineDecoder(longLineBytes),
-                            new HttpConnection(api, budget, tls != null));
+                            new HttpConnection(api, budget, tls != null, channel.eventLoop()));
         }
     }
 }

@@ -14,6 +14,7 @@ import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Responses;
 import com.nivaro.velocity.protocol.frame.UnroutedRequest;
 import com.nivaro.velocity.server.network.FrameHandler;
+import com.nivaro.velocity.server.network.InputDelayTracker;
 import com.nivaro.velocity.server.network.Sockets;
 import com.nivaro.velocity.server.security.Caller;
 import com.nivaro.velocity.server.security.FrameAuthorizer;
@@ -359,7 +360,7 @@ final class ClientConnection extends FrameHandler implements ClientSession {
 
     /** Restarts the time of a pause if the client has read responses since the previous call. */
     void recordSendProgress(long nowNanos) {
-        long sentBytes = flushedBytes - getUnsentBytes();
+        long sentBytes = flushedBytes - getUnsentBytes() + NettyTransport.getPartlySentBytes(channel);
         if (sentBytes > lastSentBytes) {
             pauseStartNanos = nowNanos;
         }

@@ -4,12 +4,16 @@ import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.PauseDetector;
 import com.nivaro.velocity.transport.NettyTransport;
 import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /** A {@link PauseDetector} for the whole process, for the requests that a node reads and then sends on. Thread-safe. */
 public final class ProcessPauses {
+    /** The earliest instant at which the request that a channel executes can have arrived. */
+    public static final AttributeKey<Long> ARRIVAL_NANOS = AttributeKey.valueOf("arrivalNanos");
+
     private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final PauseDetector DETECTOR = new PauseDetector();
 
@@ -42,7 +46,10 @@ public final class ProcessPauses {
 
     /** As {@link #shortenTimeout(Duration)}, and also counts the wait since the write reached {@code channel}. */
     public static Duration shortenTimeout(Duration timeout, Channel channel) {
-        long ageMillis = NettyTransport.getInputAgeMillis(channel);
+        long ageMillis = Math.max(
+                NettyTransport.getInputAgeMillis(channel),
+                TimeUnit.NANOSECONDS.toMillis(
+                        MonotonicClock.nanoTime() - channel.attr(ARRIVAL_NANOS).get()));
         return subtractDelay(timeout, ageMillis < MIN_INPUT_AGE_MILLIS ? 0 : TimeUnit.MILLISECONDS.toNanos(ageMillis));
     }
 

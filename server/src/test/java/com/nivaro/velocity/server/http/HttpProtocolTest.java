@@ -188,6 +188,26 @@ class HttpProtocolTest {
         assertThat(http.isClosedByServer()).isTrue();
     }
 
+    /** The first write waits decoded, and the second in the socket. */
+    @Test
+    void refusesPipelinedWritesAfterTheirTimeoutAlthoughInputContinues() throws IOException, InterruptedException {
+        String write =
+                RawHttpConnection.formatRequest("POST", EVENTS + "?timeout_ms=600", "{\"id\":\"e\",\"fields\":{}}");
+        http.send(RawHttpConnection.formatRequest("GET", "/v1/streams/s/keys/card/c?timeout_ms=1500", "") + write);
+        for (int index = 0; index < 20; index++) {
+            Thread.sleep(100);
+            http.send(index == 0 ? write : RawHttpConnection.formatRequest("GET", "/healthz", ""));
+        }
+
+        http.readResponse();
+        http.readResponse().requireProblem(429, "overloaded", "paused or busy");
+        http.readResponse().requireProblem(429, "overloaded", "paused or busy");
+
+        for (int index = 1; index < 20; index++) {
+            http.readResponse().requireOk();
+        }
+    }
+
     @Test
     void sendsContinueAndReadsChunkedBody() throws IOException {
         http.send("POST " + EVENTS + " HTTP/1.1\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n");

@@ -1,4 +1,4 @@
-package com.nivaro.velocity.server.shard;
+package com.nivaro.velocity.server.network;
 
 import com.nivaro.velocity.protocol.PauseDetector;
 import java.util.concurrent.Executor;
@@ -6,9 +6,9 @@ import java.util.function.LongSupplier;
 
 /**
  * Bounds how long the current request of a connection has waited. It counts from the send time if the client states one,
- * and otherwise from the last instant at which the socket was known to be empty. Confined to the shard's thread.
+ * and otherwise from the last instant at which the socket was known to be empty. Confined to its event loop.
  */
-final class InputDelayTracker {
+public final class InputDelayTracker {
     private final LongSupplier earliestArrivalClock;
     private final Executor scheduler;
     private boolean hasSendTime;
@@ -27,44 +27,52 @@ final class InputDelayTracker {
     /**
      * Starts with a connection that is not read yet.
      *
-     * @param earliestArrivalClock returns the current instant, less any recent pause of the shard
+     * @param earliestArrivalClock returns the current instant, less any recent pause that the caller does not count
      * @param scheduler polls the sockets between a task and any task that this one submits
      */
-    InputDelayTracker(LongSupplier earliestArrivalClock, Executor scheduler) {
+    public InputDelayTracker(LongSupplier earliestArrivalClock, Executor scheduler) {
         this.earliestArrivalClock = earliestArrivalClock;
         this.scheduler = scheduler;
         recordInput();
     }
 
-    long getMaxDelayNanos(long nowNanos) {
+    public long getMaxDelayNanos(long nowNanos) {
         return PauseDetector.computeDelayNanos(startNanos, nowNanos);
     }
 
-    void setSendTime(long sendNanos) {
+    public void setSendTime(long sendNanos) {
         hasSendTime = true;
         startNanos = sendNanos;
     }
 
-    void recordInput() {
+    public void recordInput() {
         if (!hasSendTime) {
             beginBacklog();
             startNanos = backlogStartNanos;
         }
     }
 
-    void recordReadEnd(boolean isSocketDrained, boolean isSuspended) {
+    public void recordReadEnd(boolean isSocketDrained, boolean isSuspended) {
         mayHaveBacklog &= !isSocketDrained;
         if (!isSocketDrained || isSuspended) {
             beginBacklog();
+            if (!isSuspended) {
+                // A read that fills its buffer can also have emptied the socket.
+                awaitEmptyPoll();
+            }
         }
     }
 
-    void recordSuspension() {
+    public void recordSuspension() {
         beginBacklog();
     }
 
+    public void recordResumption() {
+        awaitEmptyPoll();
+    }
+
     /** An empty socket causes no read, so it shows only as a poll without input. */
-    void recordResumption() {
+    private void awaitEmptyPoll() {
         if (!hasSendTime) {
             long expectedChangeCount = changeCount;
             scheduler.execute(() -> scheduler.execute(() -> mayHaveBacklog &= changeCount != expectedChangeCount));

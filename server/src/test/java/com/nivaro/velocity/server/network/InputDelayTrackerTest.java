@@ -1,4 +1,4 @@
-package com.nivaro.velocity.server.shard;
+package com.nivaro.velocity.server.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +18,20 @@ class InputDelayTrackerTest {
         assertThat(readAfterOneSecond(false)).isEqualTo(SECOND);
         assertThat(readAfterOneSecond(true)).isEqualTo(2 * SECOND);
         assertThat(readAfterOneSecond(true)).isZero();
+    }
+
+    @Test
+    void forgetsAFullReadIfTheNextPollFindsNoInput() {
+        readAfterOneSecond(false);
+        runTasks();
+        assertThat(readAfterOneSecond(true)).isZero();
+    }
+
+    @Test
+    void chargesAFullReadOfASuspendedConnection() {
+        tracker.recordReadEnd(false, true);
+        runTasks();
+        assertThat(readAfterOneSecond(true)).isEqualTo(SECOND);
     }
 
     @Test
@@ -41,6 +55,12 @@ class InputDelayTrackerTest {
         tracker.setSendTime(2 * SECOND);
         assertThat(readAfterOneSecond(false)).isZero();
         assertThat(readAfterOneSecond(true)).isEqualTo(SECOND);
+    }
+
+    private void runTasks() {
+        while (!tasks.isEmpty()) {
+            tasks.remove().run();
+        }
     }
 
     private void suspendForOneSecond() {
