@@ -80,6 +80,12 @@ class ScalingTest {
         long deadlineNanos = System.nanoTime() + Duration.ofSeconds(60).toNanos();
         CommandResult result = runCommand("node safe-to-stop 1", directory);
         while (result.output().startsWith("not safe") && System.nanoTime() < deadlineNanos) {
+            JsonNode problems = JsonMapper.shared()
+                    .readTree(runCommand("status --json", directory).output())
+                    .required("problems");
+            if (!problems.isEmpty()) {
+                assertThat(problems.toString()).as(result.output()).containsAnyOf("for fsync", "cannot sync a write");
+            }
             Thread.sleep(200);
             result = runCommand("node safe-to-stop 1", directory);
         }

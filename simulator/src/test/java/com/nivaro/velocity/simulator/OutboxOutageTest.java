@@ -75,6 +75,27 @@ class OutboxOutageTest {
         }
     }
 
+    @Test
+    void reportsABacklogInsteadOfTheProgressOfAMove() {
+        try (Scenario scenario = createScenario()) {
+            List<SimulatedNode> stoppedNodes = scenario.cluster.getNodes().subList(3, 5);
+            stoppedNodes.forEach(SimulatedNode::kill);
+            scenario.cluster.getMetadata().moveReplica(0, 5);
+            scenario.runForMillis(2_000);
+            assertThat(listProblems(scenario))
+                    .anyMatch(problem -> problem.startsWith(ShardStatus.MOVE_PROGRESS_PREFIX));
+
+            for (int index = 0; index < CHARGE_COUNT; index++) {
+                scenario.append(scenario.createCharge(5));
+                scenario.runForMillis(20);
+            }
+
+            assertThat(listProblems(scenario))
+                    .anyMatch(problem -> problem.contains("secondary-key updates wait on disk"));
+            stoppedNodes.forEach(SimulatedNode::start);
+        }
+    }
+
     private static long getOutboxBytes(Scenario scenario, int partition) {
         return scenario.cluster.findOwner(partition).getOutboxBytes(each -> each == partition);
     }
