@@ -12,7 +12,7 @@ of them is a duplicate, and a declined event stays declined. A command with `--d
 
 **Tests.** `FileImporterTest.countsARowThatWasStoredWithAGuardAsADuplicate` and `retriesARowWhoseComparisonWithAGuardHasNoOutcome` failed before.
 
-**Cost.** A conflict takes one more append for each such decision. Before `restore accept`, a conflict in a stream that has such a guard stops the command.
-A node now checks a decision's target before that acceptance, so that other streams are not stopped (`BackupRestoreTest`).
+**Cost.** A conflict takes one more append for each such decision. Before `restore accept`, [the conflict stands](conflict-before-restore-accept.md).
+A node now checks a decision's target before that acceptance (`BackupRestoreTest`).
 
 **Elsewhere.** The remedy for [an added field](kafka-added-field-limits.md) also changes the payload, so the connector sends nothing past that stop.

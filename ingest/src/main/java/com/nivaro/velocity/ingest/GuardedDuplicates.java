@@ -15,9 +15,13 @@ import java.util.function.Function;
  * cluster answers with a conflict, and with a duplicate only if the append names that decision again.
  */
 public final class GuardedDuplicates {
-    /** The refusals that show that the stored event differs, or that the decision cannot be its guard. */
+    /** The refusals after which the conflict stands: the stored event differs, or an append cannot name the decision. */
     private static final Set<ErrorCode> MISMATCH_CODES = Set.of(
-            ErrorCode.IDENTITY_CONFLICT, ErrorCode.INVALID_INPUT, ErrorCode.TOO_LARGE, ErrorCode.UNKNOWN_DECISION);
+            ErrorCode.IDENTITY_CONFLICT,
+            ErrorCode.INVALID_INPUT,
+            ErrorCode.TOO_LARGE,
+            ErrorCode.UNKNOWN_DECISION,
+            ErrorCode.RESTORE_NOT_ACCEPTED);
 
     private GuardedDuplicates() {}
 

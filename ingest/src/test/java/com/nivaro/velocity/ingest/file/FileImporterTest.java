@@ -505,6 +505,16 @@ final class FileImporterTest implements FileImporter.Listener {
     }
 
     @Test
+    void reportsAConflictWithoutStoppingBeforeARestoreIsAccepted() throws IOException {
+        importRefusedRow(
+                new IngestCounts(0, 0, 0, 1),
+                ErrorCode.IDENTITY_CONFLICT,
+                ErrorCode.INVALID_INPUT,
+                ErrorCode.RESTORE_NOT_ACCEPTED);
+        assertThat(rejections).containsExactly("2: IDENTITY_CONFLICT");
+    }
+
+    @Test
     void neverReplacesTheDecisionOfAConflictingRow() throws IOException {
         decision = "authorize";
         assertThat(importRefusedRow(new IngestCounts(0, 0, 0, 1), ErrorCode.IDENTITY_CONFLICT))
