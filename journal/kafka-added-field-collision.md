@@ -11,6 +11,6 @@ the connector has seen no valid value, it stops and asks for `--map`, also after
 
 **Test.** `ConsumerLoopTest.stopsIfAnAddedFieldDoesNotFitTheMemberOfItsName`; both cases failed before.
 
-**Cost.** A stray invalid value stops it too if it is that field's first since a start or a schema change.
+**Cost.** A stray invalid value stops it too if it is that field's first [in the group](kafka-verified-field-after-a-restart.md).
 
 **Elsewhere.** `import` rejects such rows, exits with 1, and can be repeated.

@@ -11,7 +11,7 @@ Later records wait for that outcome: stored with the field, they would conflict 
 
 **Tests.** `ConsumerLoopTest.stopsBeforeLaterRecordsIfTheClusterRefusesTheMemberOfAnAddedField` and `keepsCheckingAnAddedFieldAfterARefusalOfAnotherField` failed before.
 
-**Cost.** After a start, the pipeline drains once for each added field, and again for each record with it that is refused for another field before one passes.
-An event that is too large stops the connector even if the unverified field is not the large one.
+**Cost.** The pipeline drains once for each added field, and again for each record with it that is refused for another field before one passes.
+[A later fix](kafka-verified-field-after-a-restart.md) removed two needless stops.
 
 **Elsewhere.** `import` rejects such rows, exits with 1, and can be repeated.

@@ -11,7 +11,7 @@ and [checks](kafka-added-field-limits.md) every optional field that `--map` does
 
 **Tests.** `ConsumerLoopTest.checksAnAddedFieldAfterAResetOrAReplacedTopic` and `checksAnAddedFieldInAPartitionThatTheGroupHasNotRead` failed before.
 
-**Cost.** In a group that was reset, or that comes from 0.1.0, a stray invalid value stops the connector if it is the first of its optional field since a start. `--map FIELD=value.FIELD` ends that.
+**Cost.** In a group that was reset, or that comes from 0.1.0, a stray invalid value stops the connector if it is the first of its optional field since then. `--map FIELD=value.FIELD` ends that.
 
 **Elsewhere.** A replaced topic lost the columns too, and a consumer that had only new partitions never had them; both are fixed. A group of 0.2.0 begins with the columns of its next record,
-so that an upgrade adds no stop. A group whose offsets have expired cannot be told from a new one.
+so that an upgrade adds no stop. A group whose offsets have expired, or [were deleted with their topic](kafka-offsets-deleted-with-their-topic.md), cannot be told from a new one.

@@ -2,10 +2,10 @@ package com.nivaro.velocity.kafka;
 
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.VelocityException;
-import java.util.HashSet;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -13,31 +13,46 @@ import org.jspecify.annotations.Nullable;
 /**
  * Throws {@link IllegalStateException} instead of rejecting a record because of an unverified column, whose member may mean
  * something else. A column is unverified if it may have been added after the group began, {@code --map} does not name it,
- * and the cluster has not validated a value of it yet.
+ * and the cluster has not validated a value of it for the group yet.
  *
  * <p>A record with a value in such a column is a probe. No later record may be sent until it has an outcome, because a
  * redelivery with another {@code --map} would conflict with the stored event.
  */
 final class AddedColumnCheck {
-    private final Set<String> verifiedNames = new HashSet<>();
+    private final GroupProgress progress;
     private int[] unverifiedColumns = {};
     private @Nullable Probe probe;
 
-    private record Probe(ConsumerRecord<byte[], byte[]> source, List<String> columnNames) {}
+    /** {@code otherTextBytes} is the size of the strings outside {@code columns}. */
+    private record Probe(
+            ConsumerRecord<byte[], byte[]> source,
+            List<Integer> columns,
+            List<String> columnNames,
+            long otherTextBytes) {}
+
+    AddedColumnCheck(GroupProgress progress) {
+        this.progress = progress;
+    }
 
     boolean hasProbe() {
         return probe != null;
     }
 
-    /** Called before the records of a batch are converted. Any probe must have its outcome. */
-    void updateColumns(RecordMapping mapping, int initialColumnCount) {
+    /** Any probe must have its outcome. */
+    void completeProbe() {
         if (probe != null) {
-            verifiedNames.addAll(probe.columnNames());
+            probe.columns().forEach(progress::markColumnVerified);
             probe = null;
         }
-        List<String> names = mapping.getColumnNames();
-        unverifiedColumns = IntStream.range(initialColumnCount, names.size())
-                .filter(column -> mapping.isUnmappedOptionalField(column) && !verifiedNames.contains(names.get(column)))
+    }
+
+    /** Called before the records of a batch are converted. Any probe must have its outcome. */
+    void updateColumns(RecordMapping mapping) {
+        completeProbe();
+        unverifiedColumns = IntStream.range(
+                        progress.getInitialColumnCount(),
+                        mapping.getColumnNames().size())
+                .filter(column -> mapping.isUnmappedOptionalField(column) && !progress.isColumnVerified(column))
                 .toArray();
     }
 
@@ -54,9 +69,7 @@ final class AddedColumnCheck {
         }
         for (int column : unverifiedColumns) {
             if (values[column] != null) {
-                probe = new Probe(
-                        record,
-                        listNames(mapping, IntStream.of(unverifiedColumns).filter(each -> values[each] != null)));
+                probe = createProbe(mapping, record, values);
                 break;
             }
         }
@@ -71,7 +84,7 @@ final class AddedColumnCheck {
         String message = String.valueOf(rejection.getMessage());
         // The client quotes the name of a field, and a node omits the noun before that of a key.
         String subject = message.replaceFirst("^field ", "").replace("'", "");
-        if (rejection.getCode() == ErrorCode.TOO_LARGE
+        if ((rejection.getCode() == ErrorCode.TOO_LARGE && probe.otherTextBytes() <= Limits.MAX_EVENT_BYTES)
                 || probe.columnNames().stream().anyMatch(name -> subject.startsWith(name + " "))) {
             throw createCollisionError(record, rejection, probe.columnNames());
         }
@@ -79,6 +92,21 @@ final class AddedColumnCheck {
         if (rejection.getCode() != ErrorCode.IDENTITY_CONFLICT && !message.startsWith("time ")) {
             probe = null;
         }
+    }
+
+    private Probe createProbe(RecordMapping mapping, ConsumerRecord<byte[], byte[]> record, @Nullable Object[] values) {
+        List<Integer> columns = IntStream.of(unverifiedColumns)
+                .filter(column -> values[column] != null)
+                .boxed()
+                .toList();
+        long otherTextBytes = 0;
+        for (int column = 0; column < values.length; column++) {
+            if (values[column] instanceof String text && !columns.contains(column)) {
+                otherTextBytes += text.getBytes(StandardCharsets.UTF_8).length;
+            }
+        }
+        return new Probe(
+                record, columns, listNames(mapping, columns.stream().mapToInt(Integer::intValue)), otherTextBytes);
     }
 
     private static List<String> listNames(RecordMapping mapping, IntStream columns) {

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.kafka;
 
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -7,17 +8,24 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Identifies, in a fixed size, the columns with which a consumer group has converted records.
+ * Identifies, in a few bytes, the columns with which a consumer group has converted records.
  *
  * @param initialColumnCount that of the group's first record
  * @param schemaVersion the highest that the group has used
+ * @param verifiedColumns a bit mask, by column index, of the added columns of which the cluster has validated a value
  */
 record ColumnDigest(
-        long streamChecksum, int columnCount, long namesChecksum, int initialColumnCount, long schemaVersion) {
-    static final String PATTERN = "[0-9a-f]{1,8}\\.[0-9]{1,9}\\.[0-9a-f]{1,8}\\.[0-9]{1,9}\\.[0-9]{1,18}";
+        long streamChecksum,
+        int columnCount,
+        long namesChecksum,
+        int initialColumnCount,
+        long schemaVersion,
+        BigInteger verifiedColumns) {
+    static final String PATTERN =
+            "[0-9a-f]{1,8}\\.[0-9]{1,9}\\.[0-9a-f]{1,8}\\.[0-9]{1,5}\\.[0-9]{1,18}(?:\\.[0-9a-f]+)?";
 
     /** Of a group whose offsets were reset, so that any column may have been added after it began. */
-    static final ColumnDigest UNKNOWN = new ColumnDigest(0, 0, 0, 0, 0);
+    static final ColumnDigest UNKNOWN = new ColumnDigest(0, 0, 0, 0, 0, BigInteger.ZERO);
 
     static ColumnDigest fromColumns(String streamName, List<String> columnNames, long schemaVersion) {
         return new ColumnDigest(
@@ -25,14 +33,15 @@ record ColumnDigest(
                 columnNames.size(),
                 computeChecksum(columnNames.stream().sorted().collect(Collectors.joining(","))),
                 columnNames.size(),
-                schemaVersion);
+                schemaVersion,
+                BigInteger.ZERO);
     }
 
     static boolean isKnown(@Nullable ColumnDigest digest) {
         return digest != null && !digest.equals(UNKNOWN);
     }
 
-    /** Keeps the initial column count of {@code earlier}, and if {@code keepsVersion} a higher schema version. */
+    /** Keeps the initial and verified columns of {@code earlier}, and if {@code keepsVersion} a higher schema version. */
     ColumnDigest inheritHistory(ColumnDigest earlier, boolean keepsVersion) {
         return earlier.streamChecksum != streamChecksum && !earlier.equals(UNKNOWN)
                 ? this
@@ -41,23 +50,31 @@ record ColumnDigest(
                         columnCount,
                         namesChecksum,
                         Math.min(initialColumnCount, earlier.initialColumnCount),
-                        keepsVersion ? Math.max(schemaVersion, earlier.schemaVersion) : schemaVersion);
+                        keepsVersion ? Math.max(schemaVersion, earlier.schemaVersion) : schemaVersion,
+                        earlier.verifiedColumns);
+    }
+
+    ColumnDigest withVerifiedColumns(BigInteger mask) {
+        return new ColumnDigest(streamChecksum, columnCount, namesChecksum, initialColumnCount, schemaVersion, mask);
     }
 
     /** {@code text} matches {@link #PATTERN}. */
     static ColumnDigest parse(String text) {
         String[] parts = text.split("\\.", -1);
+        int initialColumnCount = Integer.parseInt(parts[3]);
         return new ColumnDigest(
                 Long.parseLong(parts[0], 16),
                 Integer.parseInt(parts[1]),
                 Long.parseLong(parts[2], 16),
-                Integer.parseInt(parts[3]),
-                Long.parseLong(parts[4]));
+                initialColumnCount,
+                Long.parseLong(parts[4]),
+                parts.length > 5 ? new BigInteger(parts[5], 16).shiftLeft(initialColumnCount) : BigInteger.ZERO);
     }
 
     String formatText() {
+        BigInteger mask = verifiedColumns.shiftRight(initialColumnCount);
         return Long.toHexString(streamChecksum) + "." + columnCount + "." + Long.toHexString(namesChecksum) + "."
-                + initialColumnCount + "." + schemaVersion;
+                + initialColumnCount + "." + schemaVersion + (mask.signum() == 0 ? "" : "." + mask.toString(16));
     }
 
     /** A later schema only appends columns, so this is true only if schema versions of the same stream were lost. */

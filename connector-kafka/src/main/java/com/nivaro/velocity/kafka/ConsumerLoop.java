@@ -222,6 +222,7 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
 
     private Map<TopicPartition, OffsetAndMetadata> getCompletedOffsets() {
         deadLetters.waitUntilDurable();
+        converter.recordProbeOutcome();
         return offsets.getCommittableOffsets(pipeline.getCounts().getTotalCount());
     }
 }

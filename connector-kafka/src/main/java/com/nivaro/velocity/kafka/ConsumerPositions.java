@@ -197,7 +197,7 @@ final class ConsumerPositions {
     private OffsetAndMetadata createStart(TopicPartition partition, String topicId, long earliestOffset) {
         if (earliestOffset > 0) {
             log.writeLine(
-                    "the group has no offset for %s, and starts at %s because Kafka has deleted the earlier records; if the group is not new, its offsets have expired (offsets.retention.minutes), and records may be lost"
+                    "the group has no offset for %s, and starts at %s because Kafka has deleted the earlier records; if the group is not new, its offsets have expired (offsets.retention.minutes) or were deleted with an earlier topic of that name, and records may be lost"
                             .formatted(partition, earliestOffset));
         }
         return ResumePoints.createStart(topicId, earliestOffset).createCommit();

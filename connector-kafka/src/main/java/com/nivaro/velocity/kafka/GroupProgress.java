@@ -2,6 +2,7 @@ package com.nivaro.velocity.kafka;
 
 import com.nivaro.velocity.client.Lineage;
 import com.nivaro.velocity.protocol.VelocityException;
+import java.math.BigInteger;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,9 @@ final class GroupProgress {
 
     /** The records below these offsets were converted with a lower schema version than the group has used before. */
     private final Map<TopicPartition, Long> lostVersionEndOffsets = new HashMap<>();
+
+    /** The union of {@link ColumnDigest#verifiedColumns} of every partition that has been assigned since the last loss. */
+    private BigInteger verifiedColumns = BigInteger.ZERO;
 
     private @Nullable String previousMark;
 
@@ -136,6 +141,11 @@ final class GroupProgress {
                 points.addPoint(completed, mark);
             }
         });
+        if (!rewindOffsets.isEmpty()) {
+            // The records that are read again can be older than an added column.
+            verifiedColumns = BigInteger.ZERO;
+            updateStoredMasks(_ -> BigInteger.ZERO);
+        }
         previousMark = mark;
         uncheckedPartitions.clear();
         unmarkedOffsets.clear();
@@ -162,6 +172,7 @@ final class GroupProgress {
                     || !stored.hasColumnsMissingFrom(streamName, columnNames)) {
                 ColumnDigest next = stored == null ? current : current.inheritHistory(stored, !trustsOffsets);
                 points.setColumns(next);
+                verifiedColumns = verifiedColumns.or(next.verifiedColumns());
                 OffsetAndMetadata end = nextOffsets.get(partition);
                 if (end != null && next.schemaVersion() > schemaVersion) {
                     lostVersionEndOffsets.put(partition, end.offset());
@@ -173,6 +184,17 @@ final class GroupProgress {
                                 .formatted(partition, stored.columnCount(), streamName, columnNames));
             }
         });
+        updateStoredMasks(verifiedColumns::or);
+    }
+
+    boolean isColumnVerified(int column) {
+        return verifiedColumns.testBit(column);
+    }
+
+    /** Records that the cluster has validated a value of {@code column}. */
+    void markColumnVerified(int column) {
+        verifiedColumns = verifiedColumns.setBit(column);
+        updateStoredMasks(verifiedColumns::or);
     }
 
     /** Returns how many columns the stream had when the group began. Later ones can collide with ignored members. */
@@ -214,6 +236,15 @@ final class GroupProgress {
                     && (points.isEmpty()
                             || points.getOffset() < entry.getValue().offset());
         });
+    }
+
+    private void updateStoredMasks(UnaryOperator<BigInteger> update) {
+        for (ResumePoints points : pointsByPartition.values()) {
+            ColumnDigest stored = points.findColumns();
+            if (stored != null && ColumnDigest.isKnown(stored)) {
+                points.setColumns(stored.withVerifiedColumns(update.apply(stored.verifiedColumns())));
+            }
+        }
     }
 
     private static IllegalStateException createUnknownOffsetError(TopicPartition partition) {

@@ -32,7 +32,7 @@ final class RecordConverter {
     private final RetryPolicy retries;
     private final ConnectorLog log;
     private final ArrayDeque<Batch> batches = new ArrayDeque<>();
-    private final AddedColumnCheck addedColumns = new AddedColumnCheck();
+    private final AddedColumnCheck addedColumns;
     private RecordBatch openBatch = new RecordBatch();
     private RecordMapping mapping;
 
@@ -58,6 +58,7 @@ final class RecordConverter {
         this.progress = progress;
         this.retries = retries;
         this.log = log;
+        addedColumns = new AddedColumnCheck(progress);
     }
 
     boolean isFull() {
@@ -121,11 +122,18 @@ final class RecordConverter {
                     mapping.getColumnNames(),
                     batch.schema().resultNow().version(),
                     batch.records().getNextOffsets());
-            addedColumns.updateColumns(mapping, progress.getInitialColumnCount());
+            addedColumns.updateColumns(mapping);
             convertFirstBatch();
             if (convertedCount >= SOURCE_CHECK_RECORD_COUNT) {
                 logUnseenSources();
             }
+        }
+    }
+
+    /** Called before a commit, so that it has the columns that the last record has verified. */
+    void recordProbeOutcome() {
+        if (!isWaitingForProbe()) {
+            addedColumns.completeProbe();
         }
     }
 

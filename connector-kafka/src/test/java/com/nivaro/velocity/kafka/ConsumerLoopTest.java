@@ -228,6 +228,45 @@ final class ConsumerLoopTest {
         assertThat(committedOffsets).as("the committed offset after a gap").containsEntry(PARTITION, 1L);
     }
 
+    @Test
+    @ExpectedToFail(message = "the position in the new topic")
+    void staysBeforeDeletedRecordsOfATopicThatWasReplacedWhileStopped() {
+        commitRecord();
+        replaceTopicAndDeleteOffsets();
+        consumer.updateBeginningOffsets(Map.of(PARTITION, 5L));
+        reassignPartition();
+        assertThat(consumer.position(PARTITION))
+                .as("the position in the new topic")
+                .isZero();
+    }
+
+    @Test
+    @ExpectedToFail(message = "the appends without the lost field")
+    void detectsALostFieldAfterATopicWasReplacedWhileStopped() {
+        loseRecordWithAddedField();
+        replaceTopicAndDeleteOffsets();
+        appends.clear();
+        restartConnector(false, "");
+        var _ = catchThrowable(() -> pollRecord(WITH_FEE.formatted(7)));
+        assertThat(appends).as("the appends without the lost field").isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(message = "the dead letters for the added field")
+    void checksAnAddedFieldAfterATopicWasReplacedWhileStopped() {
+        acknowledgesDeadLetters = true;
+        commitRecord();
+        replaceTopicAndDeleteOffsets();
+        restartConnector(false, "fee");
+        var _ = catchThrowable(() -> {
+            pollRecord(WITH_FEE.formatted("{}"));
+            loop.drainAndCommit();
+        });
+        assertThat(producer.history())
+                .as("the dead letters for the added field")
+                .isEmpty();
+    }
+
     /** A transaction marker or an aborted record gives the same poll. */
     @Test
     @ExpectedToFail(message = "the committed offset after a gap")
@@ -570,6 +609,52 @@ final class ConsumerLoopTest {
         assertThat(committedOffsets).containsEntry(PARTITION, 1L);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"tip fee", "tip fee bonus"})
+    void remembersWhichAddedFieldWasValidAfterARestart(String addedFieldNames) {
+        acknowledgesDeadLetters = true;
+        commitRecord();
+        restartConnector(false, "tip fee");
+        commitRecord(WITH_FEE.formatted(7));
+        for (int run = 0; run < 2; run++) {
+            restartConnector(false, addedFieldNames);
+            pollRecord(WITH_FEE.formatted("{}"));
+            loop.drainAndCommit();
+        }
+        assertThat(producer.history()).hasSize(2);
+        assertThat(committedOffsets).containsEntry(PARTITION, 4L);
+        assertThatThrownBy(() -> pollRecord("{\"id\": 1, \"card\": 2, \"tip\": {}}"))
+                .hasMessageContainingAll("[tip", "--map");
+    }
+
+    /** The records that are read again can be older than the field. */
+    @Test
+    void checksAnAddedFieldAgainAfterADataLoss() {
+        acknowledgesDeadLetters = true;
+        long backupOffset = history.getOffset();
+        commitRecord(WITH_FEE.formatted("{}"));
+        restartConnector(false, "fee");
+        commitRecord(WITH_FEE.formatted(7));
+        history.forkHistory(backupOffset);
+        for (int run = 0; run < 2; run++) {
+            restartConnector(false, "fee");
+            assertThatThrownBy(() -> pollRecord(WITH_FEE.formatted("{}")))
+                    .hasMessageContainingAll("charges-0@0", "[fee]");
+        }
+    }
+
+    @Test
+    void deadLettersAnEventThatIsTooLargeWithoutItsAddedField() {
+        acknowledgesDeadLetters = true;
+        commitRecord();
+        restartConnector(false, "fee");
+        pollRecord("{\"id\": 1, \"card\": \"%s\", \"fee\": 7}".formatted("x".repeat(40_000)));
+        appends.getLast().completeExceptionally(new VelocityException(ErrorCode.TOO_LARGE, "the event is too large"));
+        loop.drainAndCommit();
+        assertThat(producer.history()).hasSize(1);
+        assertThatThrownBy(() -> pollRecord(WITH_FEE.formatted("{}"))).hasMessageContainingAll("charges-0@2", "[fee]");
+    }
+
     @Test
     void keepsCheckingAnAddedFieldAfterARefusalOfAnotherField() {
         acknowledgesDeadLetters = true;
@@ -662,6 +747,14 @@ final class ConsumerLoopTest {
         assertThat(parsed.removeLostPoints(lineage)).isFalse();
         assertThat(parsed.createCommit()).isEqualTo(commit);
         assertThat(parsed.removeLostPoints(history.markHistory())).isTrue();
+    }
+
+    /** The brokers delete a group's offsets with their topic. */
+    private void replaceTopicAndDeleteOffsets() {
+        loop.prepareClose();
+        consumer.rebalance(List.of());
+        commits.clear();
+        topicId = "second";
     }
 
     private void loseRecordWithAddedField() {
@@ -800,7 +893,11 @@ final class ConsumerLoopTest {
     }
 
     private void commitRecord() {
-        pollRecord(VALID);
+        commitRecord(VALID);
+    }
+
+    private void commitRecord(String value) {
+        pollRecord(value);
         appends.getLast().complete(APPLIED);
         loop.drainAndCommit();
     }
