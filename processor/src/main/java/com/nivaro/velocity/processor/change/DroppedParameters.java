@@ -1,11 +1,10 @@
 package com.nivaro.velocity.processor.change;
 
+import static com.nivaro.velocity.processor.change.YamlNodes.editValue;
 import static com.nivaro.velocity.processor.change.YamlNodes.findMember;
 import static com.nivaro.velocity.processor.change.YamlNodes.findValue;
 import static com.nivaro.velocity.processor.change.YamlNodes.listMembers;
-import static com.nivaro.velocity.processor.change.YamlNodes.parseYaml;
 import static com.nivaro.velocity.processor.change.YamlNodes.withMember;
-import static com.nivaro.velocity.processor.change.YamlNodes.withValue;
 
 import com.nivaro.velocity.processor.definition.DecisionDefinition;
 import com.nivaro.velocity.processor.definition.FieldDefinition;
@@ -13,7 +12,6 @@ import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
 import java.util.List;
 import java.util.function.LongFunction;
-import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.snakeyaml.engine.v2.nodes.Node;
 import org.snakeyaml.engine.v2.nodes.NodeTuple;
@@ -65,25 +63,10 @@ final class DroppedParameters {
         Node result = decision;
         for (FieldDefinition parameter : served.parameters()) {
             result = editValue(
-                    result, List.of("parameters", parameter.name(), "min"), _ -> createNumber(parameter.min()));
-            result = editValue(
-                    result, List.of("parameters", parameter.name(), "max"), _ -> createNumber(parameter.max()));
+                    result,
+                    List.of("parameters", parameter.name()),
+                    field -> FieldRanges.widenRange(field, parameter.min(), parameter.max()));
         }
         return result;
-    }
-
-    /** Returns {@code parent} itself if it has no value at {@code path}. */
-    private static Node editValue(Node parent, List<String> path, UnaryOperator<Node> edit) {
-        if (path.isEmpty()) {
-            return edit.apply(parent);
-        }
-        Node child = findValue(parent, path.getFirst());
-        return child == null
-                ? parent
-                : withValue(parent, path.getFirst(), editValue(child, path.subList(1, path.size()), edit));
-    }
-
-    private static Node createNumber(long value) {
-        return parseYaml(Long.toString(value));
     }
 }

@@ -158,9 +158,14 @@ public final class RollbackText {
             NodeTuple earlierDefault = findMember(earlierField, "default");
             if (isPending && earlierField != null) {
                 fields = withMember(fields, field, earlierField);
-            } else if (earlierDefault != null) {
+            } else if (earlierField != null) {
+                Node widened = FieldRanges.widenRange(field.getValueNode(), earlierField);
                 fields = withMember(
-                        fields, field, withMember(field.getValueNode(), earlierDefault, earlierDefault.getValueNode()));
+                        fields,
+                        field,
+                        earlierDefault == null
+                                ? widened
+                                : withMember(widened, earlierDefault, earlierDefault.getValueNode()));
             }
         }
         return withMember(parent, latestSection, fields);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.DumpSettings;
 import org.snakeyaml.engine.v2.api.LoadSettings;
@@ -57,6 +58,17 @@ final class YamlNodes {
 
     static String getName(NodeTuple member) {
         return ((ScalarNode) member.getKeyNode()).getValue();
+    }
+
+    /** Returns {@code parent} itself if it has no value at {@code path}. */
+    static Node editValue(Node parent, List<String> path, UnaryOperator<Node> edit) {
+        if (path.isEmpty()) {
+            return edit.apply(parent);
+        }
+        Node child = findValue(parent, path.getFirst());
+        return child == null
+                ? parent
+                : withValue(parent, path.getFirst(), editValue(child, path.subList(1, path.size()), edit));
     }
 
     static Node parseYaml(String text) {

@@ -197,6 +197,31 @@ class RollbackTextTest {
     }
 
     @Test
+    void appliesTheWiderRangesOfACancelledVersionThatIsNamed() {
+        String first = EARLIER.replace("max: 100", "min: 0, max: 100")
+                .replace("target: key", "target: key\n        parameters: {level: {type: int, max: 5}}");
+        String cancelled = first.replace("min: 0, max: 100", "max: 900")
+                .replace("max: 5", "max: 9")
+                .replace("< 1", "< 2");
+        String last = first.substring(0, first.indexOf("    decisions:"))
+                .replace("max: 100}", "max: 100}, shop: {type: string, optional: true}");
+        List<String> texts = List.of(first, cancelled, last);
+        Schema latest = Schema.parse(first, "1.yaml")
+                .parseSuccessor(new SchemaSource(cancelled, false), "2.yaml")
+                .parseSuccessor(new SchemaSource(last, false), "3.yaml");
+
+        String text = RollbackText.createText(cancelled, version -> texts.get((int) version - 1), latest);
+
+        StreamDefinition stream = latest.parseSuccessor(new SchemaSource(text, true), "rollback")
+                .getDeclaredStreams()
+                .getFirst();
+        assertThat(stream.fields().get(1))
+                .extracting(FieldDefinition::min, FieldDefinition::max)
+                .containsExactly(Long.MIN_VALUE, 900L);
+        assertThat(stream.decisions().getFirst().parameters().getFirst().max()).isEqualTo(9);
+    }
+
+    @Test
     void replacesACompactedPendingTextOnlyWithOneThatDeclaresWhatServes() {
         String firstText = PENDING.replace("max: 100}", "max: 100}, tip: {type: int, default: 0, max: 5}");
 
