@@ -9,7 +9,6 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.LastBackup;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
-import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.VelocityException;
@@ -33,7 +32,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -209,7 +207,6 @@ public final class BackupRun {
     private long runStep(BackupTicket ticket, BackupStep step, List<Integer> nodeIds)
             throws IOException, InterruptedException {
         Duration timeout = stepTimeout;
-        long deadlineNanos = MonotonicClock.nanoTime() + timeout.toNanos();
         // One call for each node, so that a failure can be attributed to it.
         Map<Integer, CompletableFuture<Long>> answerByNodeId = new TreeMap<>();
         for (int nodeId : Set.copyOf(nodeIds)) {
@@ -218,33 +215,29 @@ public final class BackupRun {
                     .toList();
             answerByNodeId.put(nodeId, client.runBackupStepAsync(ticket, step, selectedIds, timeout.multipliedBy(2)));
         }
-        long totalBytes = 0;
-        for (Map.Entry<Integer, CompletableFuture<Long>> answer : answerByNodeId.entrySet()) {
-            int nodeId = answer.getKey();
-            try {
-                totalBytes += answer.getValue().get(deadlineNanos - MonotonicClock.nanoTime(), TimeUnit.NANOSECONDS);
-            } catch (ExecutionException | TimeoutException failure) {
-                sources.recordFailure(nodeId, failure);
-                if (failure instanceof ExecutionException) {
-                    return getResult(answer.getValue());
-                }
-                stepTimeout = timeout.multipliedBy(2);
-                throw new IOException(
-                        "node id=%s has not completed step=%s within %s s".formatted(nodeId, step, timeout.toSeconds()),
-                        failure);
-            }
+        try {
+            return sources.waitForStep(answerByNodeId, timeout);
+        } catch (ExecutionException failure) {
+            throw translateFailure(failure);
+        } catch (TimeoutException failure) {
+            stepTimeout = timeout.multipliedBy(2);
+            throw new IOException("step=%s: %s".formatted(step, failure.getMessage()), failure);
         }
-        return totalBytes;
     }
 
     private static <T> T getResult(Future<T> future) throws IOException, InterruptedException {
         try {
             return future.get();
         } catch (ExecutionException exception) {
-            if (exception.getCause() instanceof VelocityException refusal) {
-                throw refusal;
-            }
-            throw new IOException(exception);
+            throw translateFailure(exception);
         }
+    }
+
+    /** Throws the cause of {@code failure} if that is a refusal by the cluster. */
+    private static IOException translateFailure(ExecutionException failure) {
+        if (failure.getCause() instanceof VelocityException refusal) {
+            throw refusal;
+        }
+        return new IOException(failure);
     }
 }

@@ -1,14 +1,20 @@
 package com.nivaro.velocity.server.backup;
 
 import com.nivaro.velocity.client.ClusterStatus;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.NodeAddress;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /** Chooses the replica that each partition is copied from. */
@@ -32,6 +38,34 @@ final class BackupSources {
     synchronized void recordFailure(int nodeId, Throwable failure) {
         boolean isHung = failure instanceof SocketTimeoutException || failure instanceof TimeoutException;
         failureCountBySource.merge(new Source(ALL_PARTITIONS, nodeId), isHung ? FAILURES_PER_RANK : 1, Integer::sum);
+    }
+
+    /**
+     * Returns the sum of the sources' answers to one step. A timeout is recorded for every node that has not answered, so
+     * that a hung zone costs one attempt whatever its node count.
+     */
+    long waitForStep(Map<Integer, CompletableFuture<Long>> answerByNodeId, Duration timeout)
+            throws ExecutionException, TimeoutException, InterruptedException {
+        long deadlineNanos = MonotonicClock.nanoTime() + timeout.toNanos();
+        long totalBytes = 0;
+        for (Map.Entry<Integer, CompletableFuture<Long>> answer : answerByNodeId.entrySet()) {
+            try {
+                totalBytes += answer.getValue().get(deadlineNanos - MonotonicClock.nanoTime(), TimeUnit.NANOSECONDS);
+            } catch (ExecutionException failure) {
+                recordFailure(answer.getKey(), failure);
+                throw failure;
+            } catch (TimeoutException failure) {
+                List<Integer> lateNodeIds = answerByNodeId.keySet().stream()
+                        .filter(nodeId -> nodeId.equals(answer.getKey())
+                                || !Objects.requireNonNull(answerByNodeId.get(nodeId))
+                                        .isDone())
+                        .toList();
+                lateNodeIds.forEach(nodeId -> recordFailure(nodeId, failure));
+                throw new TimeoutException(
+                        "nodes %s have not answered within %s s".formatted(lateNodeIds, timeout.toSeconds()));
+            }
+        }
+        return totalBytes;
     }
 
     /**

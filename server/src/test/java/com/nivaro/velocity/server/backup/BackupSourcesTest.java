@@ -1,11 +1,16 @@
 package com.nivaro.velocity.server.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.client.ClusterStatus;
 import java.io.EOFException;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -28,6 +33,19 @@ final class BackupSourcesTest {
         sources.recordFailure(PREVIOUS_NODE_ID, new EOFException());
         assertThat(chooseNode()).isEqualTo(PREVIOUS_NODE_ID);
         sources.recordFailure(PREVIOUS_NODE_ID, new EOFException());
+        assertThat(chooseNode()).isEqualTo(3);
+    }
+
+    @Test
+    void leavesEverySourceThatHasNotAnsweredAtTheTimeout() throws IOException {
+        Map<Integer, CompletableFuture<Long>> answerByNodeId = new LinkedHashMap<>();
+        answerByNodeId.put(5, new CompletableFuture<>());
+        answerByNodeId.put(PREVIOUS_NODE_ID, new CompletableFuture<>());
+        answerByNodeId.put(3, CompletableFuture.completedFuture(1L));
+
+        assertThatThrownBy(() -> sources.waitForStep(answerByNodeId, Duration.ZERO))
+                .isInstanceOf(TimeoutException.class);
+
         assertThat(chooseNode()).isEqualTo(3);
     }
 
