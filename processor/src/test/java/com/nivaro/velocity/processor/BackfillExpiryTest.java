@@ -53,6 +53,26 @@ class BackfillExpiryTest {
     }
 
     @Test
+    void completesIfTheIdOfAnExpiredEventIsReusedDuringTheBackfill() {
+        appendEvent("first", 900, NOW);
+        addAggregate("sum", NOW + 59_000);
+        appendEvent("first", 10, NOW + 70_000);
+        replica.completeBackfill(NOW + 70_000);
+
+        assertThat(appendEvent("second", 1, NOW + 70_000)).isEqualTo(911L);
+    }
+
+    @Test
+    void completesWithTwoStoredEventsOfOneId() {
+        appendEvent("first", 900, NOW);
+        appendEvent("first", 10, NOW + 70_000);
+        addAggregate("sum", NOW + 70_000);
+        replica.completeBackfill(NOW + 70_000);
+
+        assertThat(appendEvent("second", 1, NOW + 70_000)).isEqualTo(911L);
+    }
+
+    @Test
     void staysIncompleteIfAnEventWasDeletedBeforeTheChange() {
         appendEvent("first", 900, NOW);
         appendEvent("second", 10, NOW + 70_000);

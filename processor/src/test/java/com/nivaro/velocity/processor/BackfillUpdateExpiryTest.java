@@ -84,12 +84,35 @@ class BackfillUpdateExpiryTest {
         assertRefundsIncomplete(replica.getState().getLogTime());
     }
 
+    @Test
+    void completesIfAnotherBackfillStartsAfterTheEventHasExpired() {
+        applySchema("1m", EXPIRY_TIME - 1);
+        applySchema(
+                "1m",
+                ADDED_AGGREGATES + ", refund_count: {function: count, window: lifetime, where: 'event.refunded > 0'}",
+                EXPIRY_TIME);
+
+        assertThat(completeBackfill(EXPIRY_TIME)).endsWith(2L, 100L, new AggregateValues.Incomplete(1L));
+    }
+
+    @Test
+    void staysIncompleteIfALaterEventWithTheIdHidesTheUpdate() {
+        applySchema("1m", EXPIRY_TIME - 1);
+        replica.executeWrite(FrameType.APPEND, requests.encodeAppend("e", "c", EXPIRY_TIME, Map.of()), EXPIRY_TIME);
+
+        assertThat(completeBackfill(EXPIRY_TIME)).endsWith(3L, new AggregateValues.Incomplete(0L));
+    }
+
     private void assertRefundsIncomplete(long logTime) {
         assertThat(completeBackfill(logTime).getLast()).isInstanceOf(AggregateValues.Incomplete.class);
     }
 
     private void applySchema(String retention, long logTime) {
-        var source = new SchemaSource(TEMPLATE.formatted(retention, ADDED_AGGREGATES), true);
+        applySchema(retention, ADDED_AGGREGATES, logTime);
+    }
+
+    private void applySchema(String retention, String addedAggregates, long logTime) {
+        var source = new SchemaSource(TEMPLATE.formatted(retention, addedAggregates), true);
         replica.applySchema(replica.getState().getSchema().parseSuccessor(source, "test"), logTime);
     }
 

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -156,15 +157,25 @@ public final class PartitionWindows implements AutoCloseable {
      * of an event in any order, so a backfill that finds such an event can have missed its updates.
      */
     public void recordDeletedTime(int streamId, long deletedTime) {
-        if (getStatistics(streamId).getEarliestTime() > deletedTime) {
-            return;
+        recordDeletedTime(streamId, deletedTime, _ -> true);
+    }
+
+    /** The same for the backfills that satisfy {@code isAffected}. */
+    public void recordDeletedTime(int streamId, long deletedTime, Predicate<Coverage> isAffected) {
+        if (getStatistics(streamId).getEarliestTime() <= deletedTime) {
+            recordMissedUpdate(streamId, isAffected);
         }
+    }
+
+    /** Keeps each lifetime backfill incomplete that satisfies {@code isAffected} and reads a mutable field. */
+    public void recordMissedUpdate(int streamId, Predicate<Coverage> isAffected) {
         for (KeyWindows key : listWindows(streamId)) {
             List<Column> columns = key.getColumns().getColumns();
             for (int index = 0; index < columns.size(); index++) {
                 Coverage coverage = key.getColumns().findCoverage(index);
                 if (coverage != null
                         && countsBackfilledEvents(coverage)
+                        && isAffected.test(coverage)
                         && columns.get(index).readsMutableField()) {
                     coverage.recordMissedUpdate();
                 }

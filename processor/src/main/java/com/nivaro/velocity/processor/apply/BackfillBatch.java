@@ -24,6 +24,14 @@ import org.jspecify.annotations.Nullable;
  * them up like the records of any write, so the command carries values that no decision changes before it is applied.
  */
 public final class BackfillBatch implements RecordScan, PreparedWrite {
+    /** Ends the events of a command, each of which starts with another tag. */
+    static final int TAG_END = 0;
+
+    private static final int TAG_CURRENT_VERSION = 1;
+
+    /** An expired event whose updates no lookup finds, because a later event has its id. Needs the second feature level. */
+    static final int TAG_FIRST_VERSION = 2;
+
     /** The number of events in a full batch. */
     private static final int MAX_EVENT_COUNT = 256;
 
@@ -46,8 +54,12 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
     /** A lifetime window also takes the events that have expired, but are still stored. */
     private final boolean takesExpiredEvents;
 
-    /** The offsets of the selected events by record key, in ascending order. */
-    private final SequencedMap<ByteBuffer, Long> offsetsByKey = new LinkedHashMap<>();
+    /** {@code firstVersion} is null if the command must not carry it. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record SelectedEvent(long offset, byte @Nullable [] firstVersion) {}
+
+    /** The selected events by record key, in ascending order of their offsets. */
+    private final SequencedMap<ByteBuffer, SelectedEvent> eventsByKey = new LinkedHashMap<>();
 
     private ScanPosition end = ScanPosition.END;
     private int scannedCount;
@@ -111,8 +123,22 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
 
     @Override
     public boolean visitRecord(byte[] key, byte[] value) {
+        return visitEvent(key, value, takesExpiredEvents);
+    }
+
+    @Override
+    public boolean visitRedactedRecord(byte[] key, byte[] value) {
+        return visitEvent(key, value, false);
+    }
+
+    private boolean visitEvent(byte[] key, byte[] value, boolean keepsFirstVersion) {
         EventRecord event = EventRecord.decode(value);
         if (event.offset() > lastOffset) {
+            return false;
+        }
+        if (takesExpiredEvents && eventsByKey.containsKey(ByteBuffer.wrap(key))) {
+            // Both events with this key count, so the later one is left to the next batch.
+            end = ScanPosition.afterOffset(event.offset() - 1);
             return false;
         }
         scannedCount++;
@@ -120,12 +146,13 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
             passedEventCount++;
             if (event.time() > cutoff) {
                 // An earlier event with this key has expired, and a key can be latched only once.
-                offsetsByKey.putLast(ByteBuffer.wrap(key), event.offset());
+                eventsByKey.putLast(
+                        ByteBuffer.wrap(key), new SelectedEvent(event.offset(), keepsFirstVersion ? value : null));
                 eventBytes += key.length + value.length;
                 deltaBytes += deltaSizes.estimateBytes(key.length + value.length);
             }
         }
-        boolean isFull = offsetsByKey.size() == MAX_EVENT_COUNT
+        boolean isFull = eventsByKey.size() == MAX_EVENT_COUNT
                 || scannedCount == MAX_SCANNED_COUNT
                 || eventBytes >= MAX_BYTES
                 || deltaBytes >= MAX_DELTA_BYTES;
@@ -138,7 +165,7 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
     @Override
     @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole key.
     public byte[][] getRecordKeys() {
-        return offsetsByKey.keySet().stream().map(ByteBuffer::array).toArray(byte[][]::new);
+        return eventsByKey.keySet().stream().map(ByteBuffer::array).toArray(byte[][]::new);
     }
 
     @Override
@@ -147,21 +174,27 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
         start.write(entry.writeVarLong(stream.id()));
         ScanPosition loggedEnd = end;
         byte[][] keys = getRecordKeys();
-        List<Long> offsets = List.copyOf(offsetsByKey.values());
+        List<SelectedEvent> selectedEvents = List.copyOf(eventsByKey.values());
         for (int index = 0; index < stored.length; index++) {
             // Decisions may have enlarged the events since they were appended.
             if (entry.getSize() - prefixOffset > 2 * MAX_BYTES) {
-                loggedEnd = ScanPosition.afterOffset(offsets.get(index - 1));
+                loggedEnd =
+                        ScanPosition.afterOffset(selectedEvents.get(index - 1).offset());
                 break;
             }
             EventRecord event = EventRecord.findRetained(
                     stored[index], takesExpiredEvents ? Long.MIN_VALUE : horizon.getExpiredTime(stream, timeMillis));
+            SelectedEvent selected = selectedEvents.get(index);
             // At another offset is a later event that uses the id of an expired one. The scan reaches it in its turn.
-            if (event != null && event.offset() == offsets.get(index) && !event.isRejected()) {
-                entry.writeBoolean(true).writeSizedBytes(keys[index]).writeSizedBytes(event.array());
+            if (event != null && event.offset() == selected.offset && !event.isRejected()) {
+                entry.writeByte(TAG_CURRENT_VERSION)
+                        .writeSizedBytes(keys[index])
+                        .writeSizedBytes(event.array());
+            } else if (event != null && event.offset() > selected.offset && selected.firstVersion != null) {
+                entry.writeByte(TAG_FIRST_VERSION).writeSizedBytes(keys[index]).writeSizedBytes(selected.firstVersion);
             }
         }
-        loggedEnd.write(entry.writeBoolean(false));
+        loggedEnd.write(entry.writeByte(TAG_END));
         entry.writeVarLong(passedEventCount);
         SizePrefix.endContent(entry, prefixOffset);
     }

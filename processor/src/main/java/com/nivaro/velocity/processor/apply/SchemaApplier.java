@@ -83,11 +83,10 @@ public final class SchemaApplier {
                 announceCoverage(key);
             }
             // Deletion is delayed only from the start of a backfill, and under the current retention.
-            boolean startsBackfill = windows.listCoverages(stream.id()).stream()
-                    .anyMatch(coverage -> coverage.isBackfillingLifetime() && !running.contains(coverage));
-            if (startsBackfill || changedRetentionStreamIds.contains(stream.id())) {
-                windows.recordDeletedTime(stream.id(), getExpiredTime(stream));
-            }
+            windows.recordDeletedTime(
+                    stream.id(),
+                    getExpiredTime(stream),
+                    coverage -> !running.contains(coverage) || changedRetentionStreamIds.contains(stream.id()));
         }
     }
 
@@ -104,9 +103,12 @@ public final class SchemaApplier {
         windows.listCoverages(stream.id()).stream()
                 .filter(windows::countsBackfilledEvents)
                 .forEach(coverage -> fedCounts.put(coverage, 0L));
-        while (command.readBoolean()) {
+        for (int tag = command.readByte(); tag != BackfillBatch.TAG_END; tag = command.readByte()) {
             byte[] recordKey = command.readSizedBytes();
             EventRecord event = EventRecord.decode(command.readSizedBytes());
+            if (tag == BackfillBatch.TAG_FIRST_VERSION) {
+                windows.recordMissedUpdate(stream.id(), coverage -> !coverage.includesEvent(recordKey, event.offset()));
+            }
             fedCounts.replaceAll(
                     (coverage, count) -> count + (coverage.includesEvent(recordKey, event.offset()) ? 0 : 1));
             aggregator.backfillEvent(

@@ -25,4 +25,9 @@ public interface RecordScan {
 
     /** Returns whether to continue with the next event. */
     boolean visitRecord(byte[] key, byte[] value);
+
+    /** The same for an expired event of which only the members in a {@link RecordExpiry.Redaction} are left. */
+    default boolean visitRedactedRecord(byte[] key, byte[] value) {
+        return visitRecord(key, value);
+    }
 }

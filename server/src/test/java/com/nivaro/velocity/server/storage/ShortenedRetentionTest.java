@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.aggregate.EvaluationRules;
+import com.nivaro.velocity.processor.apply.BackfillBatch;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.request.PreparedWrite;
@@ -22,8 +23,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,10 +69,7 @@ final class ShortenedRetentionTest {
     @ValueSource(strings = {"event.amount > 100", "event.country == 'country-1'", "event.id == 'old-7'"})
     void keepsOnlyWhatTheWindowsReadOfExpiredEvents(String filter) throws IOException {
         Schema schema = Schema.parse(TEMPLATE.formatted("24h", filter), "s.yaml");
-        storage = new CheckpointStorage(directory, CheckpointOptions.createUnpaced(1));
-        stored = new StoredPartition(0, 1, schema, storage.openPartition(0));
-        state = new PartitionState(schema, 0, 1, 1, null);
-        applyCommand(EvaluationRules::writeActivation);
+        openStore(schema);
         List<byte[]> oldKeys = appendEvents("old-");
         writeCheckpoint();
 
@@ -96,6 +96,48 @@ final class ShortenedRetentionTest {
         now += 24 * HOUR;
         writeCheckpoint();
         assertThat(scanEvents()).isEmpty();
+    }
+
+    @Test
+    void backfillsNoRedactedEventWhoseIdIsReused() throws IOException {
+        String filter = "event.id == 'old-7'";
+        openStore(Schema.parse(TEMPLATE.formatted("24h", filter), "s.yaml"));
+        appendEvents("old-");
+        writeCheckpoint();
+        now += HOUR / 2;
+        String shortenedText = TEMPLATE.formatted("10m", filter);
+        applySchema(shortenedText);
+        writeCheckpoint();
+        appendEvents("old-");
+        applySchema(shortenedText.replace(
+                "selected:",
+                "added: {function: count, window: lifetime, where: \"event.note == 'old-note'\"}\n        selected:"));
+        writeCheckpoint();
+        assertThat(scanEvents()).hasSize(2 * EVENT_COUNT);
+
+        BackfillBatch batch = Objects.requireNonNull(state.findBackfillBatch());
+        stored.store().scanRecords(batch);
+        byte[][] values =
+                stored.store().readRecords(List.of(batch.getRecordKeys())).toArray(byte[][]::new);
+        assertThat(values[0]).as("the later event").isNotNull();
+        ByteWriter command = new ByteWriter();
+        batch.writeCommand(values, now, command);
+
+        ByteWriter emptyCommand = new ByteWriter();
+        batch.writeCommand(new byte[values.length][], now, emptyCommand);
+        assertThat(command.toByteArray()).isEqualTo(emptyCommand.toByteArray());
+    }
+
+    private void openStore(Schema schema) throws IOException {
+        storage = new CheckpointStorage(directory, CheckpointOptions.createUnpaced(1));
+        stored = new StoredPartition(0, 1, schema, storage.openPartition(0));
+        state = new PartitionState(schema, 0, 1, 1, null);
+        applyCommand(EvaluationRules::writeActivation);
+    }
+
+    private void applySchema(String text) {
+        Schema next = state.getSchema().parseSuccessor(new SchemaSource(text, true), "s.yaml");
+        applyCommand(entry -> state.writeSchemaCommand(next, entry));
     }
 
     /** Returns the record keys. Every other event is guarded. */

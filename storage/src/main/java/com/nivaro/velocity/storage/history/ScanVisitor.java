@@ -7,6 +7,7 @@ import com.nivaro.velocity.storage.file.UndecodableContentException;
 import com.nivaro.velocity.storage.history.segment.RecordVisitor;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,14 +18,23 @@ import org.jspecify.annotations.Nullable;
 record ScanVisitor(RecordScan scan) implements RecordVisitor {
     @Override
     public boolean visitRecord(long address, byte[] array, int keyLength, int valueLength) {
-        return callScan(() -> scan.visitRecord(
-                Arrays.copyOf(array, keyLength), Arrays.copyOfRange(array, keyLength, keyLength + valueLength)));
+        return passRecord(scan::visitRecord, array, keyLength, valueLength);
+    }
+
+    @Override
+    public boolean visitRedactedRecord(long address, byte[] array, int keyLength, int valueLength) {
+        return passRecord(scan::visitRedactedRecord, array, keyLength, valueLength);
     }
 
     @Override
     public EventColumns.@Nullable Visitor findColumnVisitor() {
         EventColumns.Visitor visitor = scan.findColumnVisitor();
         return visitor == null ? null : columns -> callScan(() -> visitor.visitColumns(columns));
+    }
+
+    private boolean passRecord(BiPredicate<byte[], byte[]> visitor, byte[] array, int keyLength, int valueLength) {
+        return callScan(() -> visitor.test(
+                Arrays.copyOf(array, keyLength), Arrays.copyOfRange(array, keyLength, keyLength + valueLength)));
     }
 
     private boolean callScan(BooleanSupplier call) {

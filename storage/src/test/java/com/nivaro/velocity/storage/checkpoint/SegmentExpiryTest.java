@@ -2,7 +2,6 @@ package com.nivaro.velocity.storage.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.OutboxRecord;
@@ -14,9 +13,12 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -200,18 +202,41 @@ class SegmentExpiryTest {
     }
 
     @Test
-    void failsAScanThatARewriteInterruptsWithoutReportingDamage() throws IOException {
+    void resumesAScanThatARewriteInterruptsWithoutReportingDamage() throws IOException {
         for (int segment = 0; segment < 2; segment++) {
             writeEvents(RecordExpiry.NONE, START - 2 * RETENTION);
             fixture.writeRecords(createExpiry(START), _ -> {});
         }
 
-        assertThatThrownBy(() -> fixture.scanEvents(
-                        0, 0, _ -> assertThatCode(fixture::runMaintenance).doesNotThrowAnyException()))
-                .hasMessageContaining("was rewritten while it was read");
+        List<Long> offsets = new ArrayList<>();
+        fixture.scanEvents(0, 0, value -> {
+            offsets.add(EventRecord.decode(value).offset());
+            assertThatCode(fixture::runMaintenance).doesNotThrowAnyException();
+        });
 
+        assertThat(offsets).isSorted().doesNotHaveDuplicates().endsWith(offset / 2, offset);
         assertThat(fixture.store.hasDamage()).isFalse();
         assertThat(fixture.scanOffsets(0, 0)).containsExactly(offset / 2, offset);
+    }
+
+    @Test
+    void visitsEachEventOnceIfARewriteInterruptsTheScanWithinASegment() throws IOException {
+        fixture.writeRecords(RecordExpiry.NONE, records -> {
+            putEvent(records, 0, "expired", START - 2 * RETENTION);
+            new Random(1).longs(40_000).forEach(id -> putEvent(records, 0, ("id " + id).repeat(3), START));
+        });
+        fixture.writeRecords(createExpiry(START), _ -> {});
+
+        List<Long> offsets = new ArrayList<>();
+        fixture.scanEvents(0, 0, value -> {
+            offsets.add(EventRecord.decode(value).offset());
+            if (offsets.size() == 1) {
+                assertThatCode(fixture::runMaintenance).doesNotThrowAnyException();
+            }
+        });
+
+        assertThat(findEvent(0, "expired")).isNull();
+        assertThat(offsets).isEqualTo(LongStream.rangeClosed(1, offset).boxed().toList());
     }
 
     @Test

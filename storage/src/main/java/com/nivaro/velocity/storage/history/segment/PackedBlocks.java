@@ -43,16 +43,20 @@ final class PackedBlocks {
         return items;
     }
 
-    /** Returns the groups of a rewritten segment at {@code pageIndex}, which may be none. */
-    static ByteReader findGroups(BlockReader reader, Segment segment, int pageIndex) throws IOException {
-        Block found = BlockSearch.findBlock(
+    /** Returns the last block of a rewritten segment whose first item is at or before the original {@code pageIndex}. */
+    static Block findBlock(BlockReader reader, Segment segment, int pageIndex) throws IOException {
+        return BlockSearch.findBlock(
                 reader,
                 segment.file(),
                 new BlockSearch.Range(0, segment.file().getEndPage(), 0, segment.pageCount()),
                 pageIndex,
                 block -> block.openContent().readVarInt(),
                 block -> listItems(segment, block).getLast().pageIndex() + 1L);
-        return listItems(segment, found).stream()
+    }
+
+    /** Returns the groups that {@code block} has of the original {@code pageIndex}, which may be none. */
+    static ByteReader findGroups(Segment segment, Block block, int pageIndex) {
+        return listItems(segment, block).stream()
                 .filter(item -> item.pageIndex() == pageIndex)
                 .map(Item::groups)
                 .findFirst()

@@ -12,6 +12,7 @@ import com.nivaro.velocity.storage.history.segment.dictionary.TextSource;
 import com.nivaro.velocity.storage.history.segment.row.GroupDecoder;
 import com.nivaro.velocity.storage.history.segment.row.KeyProbe;
 import java.io.IOException;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the records of one {@link SegmentState}. Not thread-safe. */
@@ -41,8 +42,13 @@ final class RecordReader {
         }
     }
 
-    /** Visits the first versions of events from {@code fromOffset}, and returns whether the visitor asks for more. */
-    boolean scanEvents(Segment segment, long fromOffset, RecordVisitor visitor) throws IOException {
+    /**
+     * Visits the first versions of events from {@code fromOffset}, and returns whether the visitor asks for more.
+     *
+     * @param progressListener receives the offset after the events visited so far
+     */
+    boolean scanEvents(Segment segment, long fromOffset, RecordVisitor visitor, LongConsumer progressListener)
+            throws IOException {
         int firstPage = 0;
         if (fromOffset > segment.startOffset()) {
             var range =
@@ -54,13 +60,22 @@ final class RecordReader {
         EventColumns columns = new EventColumns(columnVisitor == null ? 0 : RowBuffer.MAX_ROW_COUNT);
         return visitGroups(segment, firstPage, StoreContext.UNLIMITED, (address, group) -> {
             if (group.hasFirstVersions()) {
+                long endOffset = group.getOffset(group.getRowCount() - 1) + 1;
+                if (endOffset <= fromOffset) {
+                    return true;
+                }
                 if (columnVisitor != null && group.tryReadColumns(columns)) {
+                    progressListener.accept(endOffset);
                     return columnVisitor.visitColumns(columns);
                 }
                 group.prefetchTexts();
                 for (int row = 0; row < group.getRowCount(); row++) {
-                    if (group.getOffset(row) >= fromOffset && !visitRow(address, group, row, false, visitor)) {
-                        return false;
+                    long offset = group.getOffset(row);
+                    if (offset >= fromOffset) {
+                        if (!visitRow(address, group, row, false, visitor)) {
+                            return false;
+                        }
+                        progressListener.accept(offset + 1);
                     }
                 }
             }
@@ -88,7 +103,10 @@ final class RecordReader {
         group.writeKey(row, isFeedRecord, record);
         int keyLength = record.getSize();
         group.writeValue(row, isFeedRecord, record);
-        return visitor.visitRecord(address, record.getArray(), keyLength, record.getSize() - keyLength);
+        int valueLength = record.getSize() - keyLength;
+        return group.isRedacted(row)
+                ? visitor.visitRedactedRecord(address, record.getArray(), keyLength, valueLength)
+                : visitor.visitRecord(address, record.getArray(), keyLength, valueLength);
     }
 
     boolean visitGroups(Segment segment, int firstPage, Pacer pacer, GroupVisitor visitor) throws IOException {
@@ -114,7 +132,8 @@ final class RecordReader {
     private ByteReader readGroups(Segment segment, int pageIndex, KeyProbe probe, RecentBlock recent)
             throws IOException {
         if (segment.isRewritten()) {
-            return PackedBlocks.findGroups(context.blocks(), segment, pageIndex);
+            return PackedBlocks.findGroups(
+                    segment, recent.findPackedBlock(context.blocks(), segment, pageIndex), pageIndex);
         }
         // A feed is read in ranges, whose records share blocks.
         Block block = probe.isFeedKey()

@@ -13,6 +13,11 @@ public interface RecordVisitor {
      */
     boolean visitRecord(long address, byte[] array, int keyLength, int valueLength) throws IOException;
 
+    /** See {@code RecordScan#visitRedactedRecord}. */
+    default boolean visitRedactedRecord(long address, byte[] array, int keyLength, int valueLength) throws IOException {
+        return visitRecord(address, array, keyLength, valueLength);
+    }
+
     /** See {@code RecordScan#findColumnVisitor}. Only a scan of events asks. */
     default EventColumns.@Nullable Visitor findColumnVisitor() {
         return null;

@@ -8,7 +8,9 @@ import com.nivaro.velocity.storage.history.segment.dictionary.DictionaryState;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -176,13 +178,27 @@ public final class SegmentStore implements Closeable {
 
     /** Visits the first version of each event of a stream whose log offset is at least {@code fromOffset}, in log order. It skips the segments that have no time after {@code cutoffTime}. */
     public void scanEvents(int streamId, long fromOffset, long cutoffTime, RecordVisitor visitor) throws IOException {
+        var nextOffset = new AtomicLong(fromOffset);
+        try {
+            scanPublishedEvents(streamId, fromOffset, cutoffTime, visitor, nextOffset::setPlain);
+        } catch (RewrittenSegmentException _) {
+            scanEvents(streamId, nextOffset.getPlain(), cutoffTime, visitor);
+        }
+    }
+
+    private void scanPublishedEvents(
+            int streamId, long fromOffset, long cutoffTime, RecordVisitor visitor, LongConsumer progressListener)
+            throws IOException {
         SegmentState state = published;
         for (Segment segment : state.segments()) {
             if (segment.hasEvents(streamId)
                     && segment.endOffset() > fromOffset
                     && segment.highestTime() > cutoffTime
                     && !readUnlessDropped(
-                            state, segment, true, records -> records.scanEvents(segment, fromOffset, visitor))) {
+                            state,
+                            segment,
+                            true,
+                            records -> records.scanEvents(segment, fromOffset, visitor, progressListener))) {
                 return;
             }
         }

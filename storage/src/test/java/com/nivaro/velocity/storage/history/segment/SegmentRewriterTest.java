@@ -49,6 +49,33 @@ class SegmentRewriterTest {
         assertRewrites(seed, 1, 5);
     }
 
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    void searchesARewrittenSegmentOnceForConsecutiveKeysOfABlock(long seed) throws IOException {
+        try (var fixture = new SegmentFixture(directory, SegmentOptions.DEFAULT)) {
+            fixture.appendRecords(new RandomRecords(seed).createRecords(1000));
+            fixture.commitState(fixture.store.prepareSeal(_ -> true, SegmentFixture.PACER));
+            List<Row> rows = listRows(fixture);
+            rewriteSegment(
+                    fixture,
+                    rows.stream().map(Row::expiryTime).sorted().toList().get(rows.size() * 4 / 5));
+            assertThat(getSegment(fixture).dictionaryId()).isEqualTo(Segment.NO_DICTIONARY);
+
+            var recent = new RecentBlock();
+            long previousAddress = -1;
+            for (Row row : rows) {
+                byte[] expected = fixture.store.findValue(row.address, row.record.key());
+                long readCount = fixture.store.getReadCount();
+                assertThat(fixture.store.findValue(row.address, row.record.key(), recent))
+                        .isEqualTo(expected);
+                if (row.address == previousAddress) {
+                    assertThat(fixture.store.getReadCount()).isEqualTo(readCount);
+                }
+                previousAddress = row.address;
+            }
+        }
+    }
+
     /** The first rewrite deletes from {@code minPercent} to {@code maxPercent} of the records. */
     private void assertRewrites(long seed, int minPercent, int maxPercent) throws IOException {
         SplittableRandom random = new SplittableRandom(~seed);
