@@ -8,6 +8,7 @@ import com.nivaro.velocity.raft.log.RecoveredLog;
 import com.nivaro.velocity.server.backup.BackupServer;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.network.NetworkContext;
+import com.nivaro.velocity.server.security.NodeSecurity;
 import com.nivaro.velocity.server.shard.ShardThread;
 import com.nivaro.velocity.server.storage.CheckpointTransfers;
 import com.nivaro.velocity.server.storage.NodeRecovery;
@@ -47,6 +48,7 @@ final class ReplicaManager implements AutoCloseable {
             BackupServer backups) {}
 
     private final NodeConfig config;
+    private final NodeSecurity security;
     private final Schema schema;
     private final Storage storage;
     private final List<ShardThread> shards;
@@ -64,6 +66,7 @@ final class ReplicaManager implements AutoCloseable {
         this.storage = storage;
         this.shards = shards;
         config = context.config();
+        security = context.security();
         schema = context.view().getSchema();
         layout = context.getLayout();
         // Each partition has at most one queued deletion.
@@ -89,7 +92,9 @@ final class ReplicaManager implements AutoCloseable {
     void applyLayout(ClusterLayout newLayout) {
         shards.forEach(shard -> shard.updateLayout(newLayout));
         layout = newLayout;
-        if (newLayout.findNode(config.nodeId()) == null) {
+        boolean isMember = newLayout.findNode(config.nodeId()) != null;
+        security.recordMembership(config.nodeId(), isMember);
+        if (!isMember) {
             LOGGER.warn("node {} has been removed from the cluster, and can be stopped", config.nodeId());
         }
         requestUpdate();

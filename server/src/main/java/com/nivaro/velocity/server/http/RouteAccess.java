@@ -58,6 +58,9 @@ final class RouteAccess {
     Caller authorizeRequest(
             HttpRequest request, @Nullable SocketAddress address, @Nullable Route route, List<String> segments) {
         Access access = route == null ? Access.AUTHENTICATED : getAccess(route);
+        if (route == Route.READINESS) {
+            security.requireMembership();
+        }
         if (access == Access.PUBLIC) {
             return Caller.WITHOUT_ROLES;
         }

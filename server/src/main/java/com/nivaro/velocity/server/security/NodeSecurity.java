@@ -18,6 +18,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,10 @@ public final class NodeSecurity implements AutoCloseable {
     private final @Nullable String nodeCredentialHash;
     private final BrowserGuard browserGuard;
     private final ScheduledExecutorService scheduler;
+
+    /** The nodes, possibly including this one, whose maps say that this node has been removed. */
+    private final Set<Integer> removalReporterIds = ConcurrentHashMap.newKeySet();
+
     private final BackupCallers backupCallers = new BackupCallers();
 
     /** Throws {@link IOException} if the audit log is unwritable, and {@code ConfigException} for invalid credentials. */
@@ -67,12 +73,14 @@ public final class NodeSecurity implements AutoCloseable {
     }
 
     /**
-     * Returns the caller that has presented {@code secret}, or throws {@link ErrorCode#UNAUTHENTICATED}.
+     * Returns the caller that has presented {@code secret}, or throws {@link ErrorCode#UNAUTHENTICATED}. See also
+     * {@link #requireMembership}.
      *
      * @param secret null if the caller has presented none
      * @param operation for the audit log
      */
     public Caller authenticateCaller(@Nullable String secret, @Nullable SocketAddress address, String operation) {
+        requireMembership();
         String hash = secret == null || credentials == null ? "" : Credential.computeHash(secret);
         Principal principal = findPrincipal(hash);
         if (principal == null) {
@@ -97,6 +105,26 @@ public final class NodeSecurity implements AutoCloseable {
             throw recordAuthenticationFailure(name, address, "binary:BACKUP", message);
         }
         return caller;
+    }
+
+    /** Records whether this node is a member according to the map of {@code reporterNodeId}. */
+    public void recordMembership(int reporterNodeId, boolean isMember) {
+        if (isMember) {
+            removalReporterIds.remove(reporterNodeId);
+        } else {
+            removalReporterIds.add(reporterNodeId);
+        }
+    }
+
+    /**
+     * Throws {@link ErrorCode#NO_QUORUM} if this node has been removed. The cluster's status no longer compares its
+     * credentials, so they may include revoked ones.
+     */
+    public void requireMembership() {
+        if (!removalReporterIds.isEmpty()) {
+            throw new VelocityException(
+                    ErrorCode.NO_QUORUM, "this node has been removed from the cluster; use another node");
+        }
     }
 
     /** Throws {@link ErrorCode#FORBIDDEN} if an HTTP request needs no credential, and may come from a foreign web page. */
@@ -128,9 +156,9 @@ public final class NodeSecurity implements AutoCloseable {
         }
     }
 
-    /** Returns false once the credential of {@code caller} has been removed or its roles have changed. */
+    /** Returns false once the credential of {@code caller} or this node has been removed, or the roles have changed. */
     public boolean isCurrent(Caller caller) {
-        return caller.principal().equals(findPrincipal(caller.credentialHash()));
+        return removalReporterIds.isEmpty() && caller.principal().equals(findPrincipal(caller.credentialHash()));
     }
 
     /** Throws {@link ErrorCode#FORBIDDEN} unless {@code caller} has {@code access} to {@code stream}. */

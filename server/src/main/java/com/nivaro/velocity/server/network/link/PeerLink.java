@@ -215,6 +215,7 @@ final class PeerLink {
         public void receiveFrame(ByteReader frame) {
             NodeHello.requireAcceptance(frame);
             accepted = true;
+            context.security().recordMembership(nodeId, true);
             lastRejection = "";
             if (shardIndex == 0) {
                 LOGGER.info("node {} connected to node {}", context.config().nodeId(), nodeId);
@@ -223,6 +224,10 @@ final class PeerLink {
 
         @Override
         public void onMalformedInput(MalformedDataException exception) {
+            // A node that was stopped or cut off at its removal gets no further map.
+            if (NodeHello.reportsRemoval(exception, context.config().nodeId())) {
+                context.security().recordMembership(nodeId, false);
+            }
             logRejection(String.valueOf(exception.getMessage()));
             retryDelayNanos = REJECTION_DELAY_NANOS;
             channel.close();

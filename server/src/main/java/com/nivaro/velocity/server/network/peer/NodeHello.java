@@ -77,6 +77,16 @@ public final class NodeHello {
         }
     }
 
+    /** Returns whether {@code refusal}, from {@link #requireAcceptance}, says that {@code nodeId} has been removed. */
+    public static boolean reportsRemoval(MalformedDataException refusal, int nodeId) {
+        return String.valueOf(refusal.getMessage()).endsWith(describeRemoval(nodeId));
+    }
+
+    /** The text is part of the protocol: its error code is also that for a node that has not been added yet. */
+    private static String describeRemoval(int nodeId) {
+        return "node %s has been removed from the cluster".formatted(nodeId);
+    }
+
     public static ByteWriter createAcceptance() {
         ByteWriter writer = new ByteWriter();
         writer.endLengthPrefix(Responses.beginAnswer(writer, 0));
@@ -109,7 +119,7 @@ public final class NodeHello {
             throw new VelocityException(
                     ErrorCode.NOT_FOUND,
                     view.getState().removedNodeIds().contains(senderId)
-                            ? "node %s has been removed from the cluster".formatted(senderId)
+                            ? describeRemoval(senderId)
                             : "node %s is not in the cluster; add it with `velocity node add`".formatted(senderId));
         }
         if (!acceptsChecksum(role, frame.readInt())) {

@@ -1,0 +1,78 @@
+package com.nivaro.velocity.server;
+
+import static com.nivaro.velocity.server.InProcessCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.MetadataCommand;
+import com.nivaro.velocity.protocol.NodeAddress;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The cluster's status does not compare the credentials of a removed node, so such a node must serve no caller. */
+@Tag("extended")
+class RemovedNodeTest {
+    private static final int NODE_ID = 4;
+    private static final String EXPECTED_MESSAGE = "has been removed from the cluster";
+
+    @ParameterizedTest(name = "missesRemoval={0}")
+    @ValueSource(booleans = {false, true})
+    void refusesProbesAndCallers(boolean missesRemoval, @TempDir Path directory) throws IOException {
+        try (var cluster = new InProcessCluster(directory, "");
+                HttpClient http = HttpClient.newHttpClient()) {
+            cluster.startAllNodes();
+            int port = cluster.getHttpPort(NODE_ID);
+            try (VelocityClient client = cluster.connectClient()) {
+                NodeAddress node = cluster.configureJoiningNode(NODE_ID);
+                client.submitMetadataCommand(new MetadataCommand.Rebalance(List.of(node), List.of(NODE_ID)), false);
+                cluster.startNode(NODE_ID);
+                waitUntil(
+                        "the node is ready",
+                        () -> sendRequest(http, port, "/readyz").statusCode() == 200);
+
+                if (missesRemoval) {
+                    cluster.stopNode(NODE_ID);
+                }
+                client.submitMetadataCommand(new MetadataCommand.RemoveNodes(List.of(NODE_ID)), false);
+                if (missesRemoval) {
+                    cluster.startNode(NODE_ID);
+                }
+
+                waitUntil(
+                        "the node reports its removal",
+                        () -> sendRequest(http, port, "/readyz").body().contains(EXPECTED_MESSAGE));
+                assertThat(sendRequest(http, port, "/readyz").statusCode()).isEqualTo(503);
+                assertThat(sendRequest(http, port, "/v1/streams/transactions/keys/card/c")
+                                .statusCode())
+                        .isEqualTo(503);
+                assertThat(sendRequest(http, port, "/healthz").statusCode()).isEqualTo(200);
+                var builder = VelocityClient.builder()
+                        .servers("127.0.0.1:" + node.port())
+                        .timeout(Duration.ofSeconds(1));
+                waitUntil(
+                        "a binary client is refused",
+                        () -> String.valueOf(
+                                        catchThrowable(() -> builder.connect().close()))
+                                .contains(EXPECTED_MESSAGE));
+                waitUntil("the members are healthy", () -> client.getStatus().isHealthy());
+            }
+        }
+    }
+
+    private static HttpResponse<String> sendRequest(HttpClient http, int port, String path) {
+        HttpRequest request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+                .build();
+        return http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
+    }
+}
