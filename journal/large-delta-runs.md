@@ -21,7 +21,7 @@ record. The history store takes 4 MiB, so every replica failed at its next check
 | Record, 4 MiB | First answer: 64 strings of 16 KiB. Outcome: the schema's defaults | The first schema had no limit. `cluster init` now refuses one above 3 MiB with its compiled form |
 | Peer frame, 8 MiB | An entry of 128 KiB and one command: a schema (4 MiB), a run (3 MiB) or an answer (1 MiB) | Fits |
 | Conditions of an input, 64 | 128 while a version is pending | Was already refused |
-| Records of a window table, 32 GiB | Unbounded with a larger `memory_budget` | The owner refuses writes and deltas at 24 GiB. Only the measurement is tested, not the refusal at that size |
+| Records of a window table, 32 GiB | Unbounded with a larger `memory_budget` | The owner refuses writes and deltas at 24 GiB. `FullWindowTableTest` tests the refusal with an overwritten record count |
 | Completion time of a table | A step to a negative time never ended its search | Fixed. Linux cannot set such a clock |
 
 **Tests.** `LargeDeltaTest`, `WriteFloodTest.countsTheDeltasOfAWriteAgainstThePendingLimit` and `TableClockTest` failed before the fix. `FirstSchemaLimitTest` and

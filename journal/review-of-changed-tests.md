@@ -75,3 +75,19 @@ Another model that wrote none of the changes read every hunk of the tests, `simu
 
 Every new test asserts a result. One had a race: in `WriteTest.limitsTheWritesInTransitWhileAnswersAreLarge`, the local replica could redirect an append, which then arrived behind the read.
 With an added delay of 250 ms it failed 1 of 20 runs. Its client is now in the owner's zone, where nothing redirects.
+
+## Fourth review
+
+After the [third](tests-against-reverted-fixes.md#third-review-of-changed-tests), another model read the edits of existing tests, fixtures, `simulator` and `testkit` from `7863be6b` to `f45611ad`. It wrote only those of the last row, and the repair in the first.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ScalingTest` | Repeated a refused `safe-to-stop` for 60 s, whatever the reason | **Weaker, repaired**: after a refusal, status must name a slow fsync, or have no problem. A wrong refusal that status does not show, and that ends within 60 s, can still pass |
+| `MigrationTest`, guarded outcome | No longer expected to fail; the deletion is due 10 s after the log time, and only with rewrites | Intended. The old check required a deletion while the event could still be retained. The new one asserts the bound to the millisecond, and that five other records stay. At the first feature level the outcome stays, which it asserts |
+| `SegmentExpiryTest`, interrupted scan | Expects a resumed scan instead of a failure | Intended, as strict: both later assertions remain, and a new case requires every offset once |
+| `UnreadWriteTest`, `IncarnationTest`, `MetadataLossTest`, `SegmentExpiryTest` | No longer expected to fail; code moved into helper methods; one new name | Stricter: the same requests, limits and assertions |
+| `SchemaEffectsTest`, `StoppedClocksTest`, `SegmentRewriterTest`, `StoredStateTest`, `BackupRestoreTest`, `distribution/test` | More parameters or assertions | Stricter; the former values and seeds remain |
+| `RollbackTextTest`, `PendingSchemaTest`, `SchemaHistoryTest`, `CheckpointTransferTest`, `RequestMeterTest` | New signatures | As strict |
+| `ConsumerLoopTest`, `FileImporterTest`, `HardLimitTest`, `NodeCertificateTest`, `FirstSchemaLimitTest`, `BackfillUpdateExpiryTest`, `ShortenedRetentionTest`, `WalFixture`, `FakeNode`, `FakeRequest`, `BenchmarkShard` | Helpers serve new cases | As strict: the earlier cases get the same input |
+| `InProcessCluster.deleteMarker` | Also deletes the restore marker | As strict: a reboot loses both |
+| `AnswerBacklogTest`, `InputDelayTrackerTest` | A second case with delayed reads; another package | Not independently reviewed |

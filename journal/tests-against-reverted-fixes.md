@@ -175,21 +175,30 @@ Four tests passed without a part of the fix for which a journal file names them.
 | `FileImporterTest.sendsNoRowAfterAnEqualOneThatTheClusterRefuses` | The wait for earlier equal rows |
 | `FirstSchemaLimitTest` | The call of the check in `cluster init` |
 
+## Second pass
+
+Another model disabled the remaining calls at commit `fde999f5`. All edits of Java but that of the open files were made together, and each test covers other code.
+The first seven rows have new tests; `LogMemoryTest`, `OpenFileLimitTest`, `PauseDetectorTest`, `FillRatioTest`, `MonotonicClockTest` and `HealthTest` passed with the edits.
+
+| Journal file | What was disabled | Test that failed |
+|---|---|---|
+| [log-on-the-heap](log-on-the-heap.md) | A node passes the share of `LogMemory` to its replicas | `NodeLimitsTest.boundsTheOpenFilesAndTheLogMemoryOfItsReplicas` |
+| [log-on-the-heap](log-on-the-heap.md) | A node passes the share to its recovery | `NodeLimitsTest.recoversTheLogWithinASixthOfTheHeap` |
+| [store-descriptors](store-descriptors.md) | `NodeRecovery` sets the bound of open files | `NodeLimitsTest.boundsTheOpenFilesAndTheLogMemoryOfItsReplicas` |
+| [writes-logged-after-their-timeout](writes-logged-after-their-timeout.md) | `ProcessPauses` asks its `PauseDetector` | `ProcessPausesTest` |
+| [large-delta-runs](large-delta-runs.md) | An owner refuses writes at a full window table | `FullWindowTableTest` |
+| [monotonic-clock-step-back](monotonic-clock-step-back.md) | `PeriodicTask` schedules its tasks again | `PeriodicTaskTest` |
+| [misleading-status](misleading-status.md) | `StatusReporter` takes a move for no problem | `OutboxOutageTest.reportsABacklogInsteadOfTheProgressOfAMove` |
+| [size-of-feed-cursors](size-of-feed-cursors.md) | The budget of long request lines | `LongLineDecoderTest.refusesALongLineAsOverloadedWhileOthersUseTheBudget` |
+| [expired-events-beside-newer-ones](expired-events-beside-newer-ones.md) | A rewrite omits expired rows | `SegmentRewriterTest`, all cases, through the rewrite's own count |
+| [differing-credentials](differing-credentials.md) | The alert's condition | `alerts-test.yaml` |
+| [rejected-credentials-file](rejected-credentials-file.md) | The alert's condition | `alerts-test.yaml` |
+
+`NodeLimitsTest`, `FullWindowTableTest` and `PeriodicTaskTest` use reflection. They show that the calls are made, but fill no heap or table, and step no clock.
+
 ## Not checked
 
-- Fixes whose journal file already records a failing test were not disabled again, except for the rows above.
-- `alerts-test.yaml`, `LongLineDecoderTest` and `SegmentRewriterTest` were not run against an edit.
-- The calls below were not disabled, and a search of the tests by name found none for them. The mechanisms behind the first
-  five have rows above.
-
-| Journal file | Call |
-|---|---|
-| [log-on-the-heap](log-on-the-heap.md) | A node passes the shares of `LogMemory` to its replicas and its recovery |
-| [store-descriptors](store-descriptors.md) | `NodeRecovery` sets the bound of open files |
-| [writes-logged-after-their-timeout](writes-logged-after-their-timeout.md) | `ProcessPauses` asks its `PauseDetector` |
-| [large-delta-runs](large-delta-runs.md) | An owner refuses writes at a full window table |
-| [monotonic-clock-step-back](monotonic-clock-step-back.md) | `PeriodicTask` schedules its tasks again |
-| [misleading-status](misleading-status.md) | `StatusReporter` takes a move for no problem |
+Fixes whose journal file already records a failing test were not disabled again, except for the rows above.
 
 ## Third review of changed tests
 
