@@ -52,12 +52,13 @@ final class StatusMerger {
                     merger.addNode(node, FutureResults.getResult(answer));
                 } catch (VelocityException exception) {
                     merger.addUnreachableNode(node, String.valueOf(exception.getMessage()));
-                    if (exception.getCode() == ErrorCode.FORBIDDEN) {
+                    if (exception.getCode() == ErrorCode.FORBIDDEN
+                            || exception.getCode() == ErrorCode.UNAUTHENTICATED) {
                         denials.add(exception);
                     }
                 }
             });
-            // A caller without the role has learnt nothing, so the nodes must not be shown as down.
+            // A caller that was denied access has learnt nothing, so the nodes must not be shown as down.
             if (!denials.isEmpty() && merger.nodes.stream().noneMatch(ClusterStatus.Node::reachable)) {
                 throw denials.get(0);
             }

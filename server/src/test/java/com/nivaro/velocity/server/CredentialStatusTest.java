@@ -4,6 +4,8 @@ import static com.nivaro.velocity.server.InProcessCluster.waitUntil;
 
 import com.nivaro.velocity.client.Credential;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.VelocityException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,6 +59,23 @@ class CredentialStatusTest {
         cluster.startAllNodes();
         try (VelocityClient client = connectOperator()) {
             waitForProblem(client, "nodes [3] have no credentials_file");
+        }
+    }
+
+    @Test
+    void failsForARevokedCredentialInsteadOfReportingUnreachableNodes() throws IOException {
+        cluster.startAllNodes();
+        try (VelocityClient client = connectOperator()) {
+            waitUntil(
+                    "the cluster is healthy",
+                    () -> client.getStatus().problems().isEmpty());
+            Files.writeString(credentialsFile, "");
+            waitUntil(
+                    "the status request is refused",
+                    () -> client.getStatusAsync(Duration.ofSeconds(60))
+                            .handle((_, failure) -> failure instanceof VelocityException refusal
+                                    && refusal.getCode() == ErrorCode.UNAUTHENTICATED)
+                            .join());
         }
     }
 
