@@ -237,6 +237,7 @@ public final class Node implements AutoCloseable {
                 .startListening();
         shards.forEach(ShardThread::startThread);
         startPeerMonitor(context.peerMonitor());
+        register(new MetadataDiscovery(context, metadata::offerState)).startPolling();
         monitor.addCounterSource(
                 register(new BackgroundScrub(config, checkpoints.partitions(), storage.getScheduler()))::addCounters);
         monitor.addCounterSource(transfers::addCounters);

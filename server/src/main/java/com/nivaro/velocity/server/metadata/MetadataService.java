@@ -202,7 +202,8 @@ public final class MetadataService {
         }
     }
 
-    private void adoptState(MetadataState candidate) {
+    /** Adopts a committed state if it is newer. Throws {@link MalformedDataException} if this node cannot use it. */
+    public void adoptState(MetadataState candidate) {
         ClusterLayout oldLayout = state.layout();
         if (!candidate.layout().getClusterId().equals(oldLayout.getClusterId())
                 || candidate.layout().getPartitionCount() != oldLayout.getPartitionCount()) {

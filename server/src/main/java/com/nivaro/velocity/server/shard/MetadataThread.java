@@ -13,6 +13,7 @@ import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.ShardStatus;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameBuffer;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
@@ -133,6 +134,17 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
     public void addCounters(Map<String, Long> counters) {
         counters.put(MoveProblems.BLOCKED_COUNT, 0L);
         counters.putAll(serviceCounters);
+    }
+
+    /** Adopts a committed {@code state} that did not arrive on a link, if it is newer. */
+    public void offerState(MetadataState state) {
+        runWithService(running -> {
+            try {
+                running.adoptState(state);
+            } catch (MalformedDataException refusal) {
+                LOGGER.warn("cannot adopt metadata version={}: {}", state.version(), refusal.getMessage());
+            }
+        });
     }
 
     /** Hands leadership over, and stops seeking it. */
