@@ -56,7 +56,7 @@ final class MetadataBootstrap {
     private final FounderDisk disk;
     private final NodeCalls calls;
     private final EmptyNode emptyNode;
-    private List<String> loggedReasons = List.of();
+    private String loggedMessage = "";
 
     /** {@code localServer} is the address at which the HTTP gateway reaches this node. */
     MetadataBootstrap(
@@ -89,7 +89,7 @@ final class MetadataBootstrap {
     private void waitForState() throws IOException {
         ClusterView view = new ClusterView(config.createInitialMetadata(), config);
         String zone = config.layout().getNode(config.nodeId()).zone();
-        RestoredMap restoredMap = new RestoredMap(config);
+        RestoredMap restoredMap = new RestoredMap(config, emptyNode.getLastAttemptId());
         try (NodeSecurity security = new NodeSecurity(config.security(), config.nodeId());
                 MetricsRegistry registry = new MetricsRegistry();
                 Acceptor acceptor = new Acceptor(
@@ -139,6 +139,7 @@ final class MetadataBootstrap {
                 .toList();
         List<MetadataState> states = new ArrayList<>();
         List<String> reasons = new ArrayList<>();
+        String lockProblem = null;
         for (CompletableFuture<MetadataState> answer :
                 NodeCalls.callNodes(peers, calls::fetchState).values()) {
             if (!answer.isCompletedExceptionally()) {
@@ -146,11 +147,15 @@ final class MetadataBootstrap {
                 continue;
             }
             reasons.add(String.valueOf(answer.exceptionNow().getMessage()));
-            if (answer.exceptionNow() instanceof VelocityException refusal
-                    && refusal.getCode() == ErrorCode.NOT_FOUND) {
-                emptyNode.recordExistingCluster();
+            if (answer.exceptionNow() instanceof VelocityException refusal) {
+                if (refusal.getCode() == ErrorCode.NOT_FOUND) {
+                    emptyNode.recordExistingCluster();
+                } else if (refusal.getCode() == ErrorCode.IDENTITY_CONFLICT) {
+                    lockProblem = refusal.getMessage();
+                }
             }
         }
+        emptyNode.setPeerLockProblem(lockProblem);
         if (states.isEmpty()) {
             logReasons(reasons);
             return false;
@@ -181,9 +186,10 @@ final class MetadataBootstrap {
     }
 
     private void logReasons(List<String> reasons) {
-        if (!reasons.equals(loggedReasons)) {
-            loggedReasons = reasons;
-            LOGGER.warn("{}. The other nodes: {}", emptyNode.describeProblem(), reasons);
+        String message = "%s. The other nodes: %s".formatted(emptyNode.describeProblem(), reasons);
+        if (!message.equals(loggedMessage)) {
+            loggedMessage = message;
+            LOGGER.warn("{}", message);
         }
     }
 

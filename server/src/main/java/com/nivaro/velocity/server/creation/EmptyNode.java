@@ -34,12 +34,13 @@ public final class EmptyNode implements ConnectionRouter {
     private final FounderDisk disk;
     private final NodeCalls calls;
     private final long incarnation = new SecureRandom().nextLong();
-    private final RestoreLock restoreLock = new RestoreLock();
+    private final RestoreLock restoreLock;
     private final BlockingQueue<IncomingConnection> initializationRequests =
             new ArrayBlockingQueue<>(MAX_QUEUED_REQUESTS);
     private final boolean isRestored;
     private final boolean hasRestoreMarker;
     private boolean knowsCluster;
+    private @Nullable String peerLockProblem;
     private @Nullable MetadataSnapshot snapshot;
 
     public EmptyNode(FounderDisk disk, NodeCalls calls) throws IOException {
@@ -49,6 +50,11 @@ public final class EmptyNode implements ConnectionRouter {
         knowsCluster = disk.hasData();
         isRestored = new RestoredMap(config).hasProposal();
         hasRestoreMarker = new RestoreMarker(config).isValid();
+        restoreLock = isRestored ? new RestoreMarker(config).openLock() : new RestoreLock();
+    }
+
+    public synchronized long getLastAttemptId() {
+        return restoreLock.getAttemptId();
     }
 
     /** Returns the durable first map, once there is one. */
@@ -69,7 +75,17 @@ public final class EmptyNode implements ConnectionRouter {
         knowsCluster = true;
     }
 
+    /** Records the problem of a peer whose lock another node holds, or null if there is no such peer. */
+    public synchronized void setPeerLockProblem(@Nullable String problem) {
+        peerLockProblem = problem;
+    }
+
     public synchronized String describeProblem() {
+        if (restoreLock.excludesNode(config.nodeId())) {
+            return ("node %1$s waits for node %2$s, which holds its lock and may have chosen the restored cluster's id. Start node %2$s"
+                            + " if it has stopped. If it is lost, or the wait persists, restore the nodes under a new cluster_id")
+                    .formatted(config.nodeId(), restoreLock.getHolderId());
+        }
         if (isRestored && hasLostMap()) {
             return "node %s has an old disk, and waits for a node that has the cluster map. If all disks are lost, run `velocity restore`"
                     .formatted(config.nodeId());
@@ -81,8 +97,12 @@ public final class EmptyNode implements ConnectionRouter {
         }
         if (isRestored && !hasRestoreMarker) {
             return ("node %s was restored before a reboot, or with another user or /dev/shm, so its disk may be an old copy, and it waits until"
-                            + " every configured node has started. To start with two zones, restore the nodes under a new cluster_id")
+                            + " every configured node has started. To start with two zones, restore the nodes under a new cluster_id,"
+                            + " each with the user and the /dev/shm of its node, and start them before a reboot")
                     .formatted(config.nodeId());
+        }
+        if (isRestored && peerLockProblem != null) {
+            return "node %s was restored from a backup, and %s".formatted(config.nodeId(), peerLockProblem);
         }
         if (isRestored) {
             return "node %s was restored from a backup, and waits until a majority of the configured nodes has started, with all nodes of two zones restored"
@@ -140,7 +160,7 @@ public final class EmptyNode implements ConnectionRouter {
             case METADATA_COPY -> {
                 MetadataSnapshot stored = getSnapshot();
                 if (stored == null) {
-                    connection.sendRefusal(createWaitingError());
+                    connection.sendRefusal(createCopyRefusal());
                 } else {
                     connection.authenticateNode(hello, rest);
                     connection.sendAnswer(stored.state()::write);
@@ -158,8 +178,19 @@ public final class EmptyNode implements ConnectionRouter {
         return new VelocityException(ErrorCode.NO_QUORUM, describeProblem());
     }
 
+    /** Has the code {@code IDENTITY_CONFLICT} if another node holds the lock, so that the caller reports that too. */
+    private synchronized VelocityException createCopyRefusal() {
+        return restoreLock.excludesNode(config.nodeId())
+                ? new VelocityException(ErrorCode.IDENTITY_CONFLICT, describeProblem())
+                : createWaitingError();
+    }
+
     /** Runs {@code step} on {@code node}, which may be this one, and returns its answer. */
     public long sendStep(NodeAddress node, FoundingStep step) {
+        // The own lock comes first. It records the attempt, and a node that awaits another one must lock no third.
+        if (step.kind() == FoundingStep.Kind.LOCK && runStep(config.nodeId(), step) == RestoreAnswer.REFUSED.code) {
+            return RestoreAnswer.REFUSED.code;
+        }
         return node.id() == config.nodeId() ? runStep(node.id(), step) : calls.sendStep(node, step);
     }
 

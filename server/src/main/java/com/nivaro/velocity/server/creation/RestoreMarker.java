@@ -33,6 +33,11 @@ public record RestoreMarker(UUID clusterId, int nodeId) {
         return MarkerFile.hasVerifiedPartition(getPath(), ClusterLayout.METADATA_PARTITION);
     }
 
+    /** Returns the lock that is stored in the marker, and therefore ends with it. */
+    RestoreLock openLock() throws IOException {
+        return new RestoreLock(MarkerFile.open(getPath()));
+    }
+
     private Path getPath() {
         return Path.of(MarkerFile.getPath(clusterId, nodeId) + ".restored");
     }

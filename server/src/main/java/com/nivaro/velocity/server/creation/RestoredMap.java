@@ -36,6 +36,12 @@ public final class RestoredMap {
     private long attemptId;
 
     public RestoredMap(NodeConfig config) {
+        this(config, 0);
+    }
+
+    /** Releases the locks that an earlier process of this node holds under {@code lastAttemptId}. */
+    public RestoredMap(NodeConfig config, long lastAttemptId) {
+        attemptId = lastAttemptId;
         this.config = config;
         file = new MetadataFile(config.dataDirectory().resolve("restored-metadata"));
     }

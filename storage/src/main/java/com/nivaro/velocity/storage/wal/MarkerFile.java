@@ -44,6 +44,11 @@ public final class MarkerFile {
     private static final int STATES_OFFSET = 64;
     private static final int FILE_BYTES = STATES_OFFSET + (ClusterLayout.METADATA_PARTITION + 1) * Integer.BYTES;
 
+    /** A marker without a log has no run, and keeps a lock in those fields. */
+    private static final int LOCK_HOLDER_OFFSET = RUN_OFFSET;
+
+    private static final int LOCK_ATTEMPT_OFFSET = STARTING_RUN_OFFSET;
+
     /** A partition's state is this, or the peer of a suspended replica, or {@code NO_NODE}. */
     private static final int VERIFIED = -1;
 
@@ -89,7 +94,23 @@ public final class MarkerFile {
         return Files.exists(path) && path.toFile().length() == 0;
     }
 
-    static MarkerFile open(Path path) throws IOException {
+    /** Returns the node that was passed to {@link #storeLock}, or {@code NO_NODE}. */
+    public int getLockHolderId() {
+        return (int) memory.get(JAVA_LONG, LOCK_HOLDER_OFFSET);
+    }
+
+    public long getLockAttemptId() {
+        return memory.get(JAVA_LONG, LOCK_ATTEMPT_OFFSET);
+    }
+
+    /** Records the lock of a restored node. No log may use this marker. */
+    public void storeLock(int holderId, long attemptId) {
+        storeLong(LOCK_ATTEMPT_OFFSET, attemptId);
+        storeLong(LOCK_HOLDER_OFFSET, holderId);
+    }
+
+    /** Creates the file if it is missing. If it cannot be used, the marker is only in this process's memory. */
+    public static MarkerFile open(Path path) throws IOException {
         return open(path, BOOT_ID_FILE);
     }
 
