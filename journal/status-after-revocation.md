@@ -8,7 +8,7 @@
 
 **Fix.** It counts `UNAUTHENTICATED` too, so the call fails if no node has answered.
 
-**Elsewhere.** No other code tests for `FORBIDDEN` alone.
+**Elsewhere.** No other code recognizes a denial by `FORBIDDEN` alone.
 
 **Test.** `CredentialStatusTest.failsForARevokedCredentialInsteadOfReportingUnreachableNodes`, which failed before.
 

@@ -29,6 +29,16 @@ public record LastBackup(long cutTimeMillis, long maxAgeMillis) {
         return maxAgeMillis == 0 && previous != null ? new LastBackup(cutTimeMillis, previous.maxAgeMillis) : this;
     }
 
+    /**
+     * Returns the record with the newer cut, because backups can complete out of order. A cut of {@code recorded} after
+     * {@code nowMillis} comes from a fast clock, and is replaced.
+     */
+    public LastBackup mergeRecord(@Nullable LastBackup recorded, long nowMillis) {
+        return recorded != null && recorded.cutTimeMillis > cutTimeMillis && recorded.cutTimeMillis <= nowMillis
+                ? recorded.inheritMaxAge(this)
+                : inheritMaxAge(recorded);
+    }
+
     public void addCounters(long nowMillis, Map<String, Long> counters) {
         counters.put(AGE_SECONDS, Math.max(0, nowMillis - cutTimeMillis) / 1000);
         counters.put(MAX_AGE_SECONDS, Math.max(0, maxAgeMillis + 999) / 1000);

@@ -167,6 +167,7 @@ final class CommandQueue {
     /** Planning can take longer than the election timeout, so it must not hold up the heartbeats. */
     private void startEvaluation(RaftReplica raft, MetadataState state, @Nullable Submission submission) {
         Evaluation started = new Evaluation(state, submission);
+        observations.setWallClockMillis(host.getWallClockMillis());
         LossRecovery recovery = createRecovery(raft, observations.createCopy());
         evaluation = started;
         host.runInBackground(

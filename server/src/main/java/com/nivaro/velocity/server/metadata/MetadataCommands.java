@@ -31,7 +31,8 @@ final class MetadataCommands {
                 UpgradeFinalizer.advanceLevels(state, upgrade.level(), observations);
             case MetadataCommand.CancelMoves _ -> MoveScheduler.cancelMoves(state, observations);
             case MetadataCommand.RecordBackup record ->
-                state.withLastBackup(record.backup().inheritMaxAge(state.lastBackup()));
+                state.withLastBackup(
+                        record.backup().mergeRecord(state.lastBackup(), observations.getWallClockMillis()));
             case MetadataCommand.RemoveNodes removal -> removeNodes(state, removal.nodeIds(), observations);
             case MetadataCommand.ApplySchema change -> schemas.get().addVersion(state, change);
         };

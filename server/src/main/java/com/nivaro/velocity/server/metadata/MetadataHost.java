@@ -48,6 +48,8 @@ public interface MetadataHost {
     /** Returns the nodes in this node's configuration file. */
     List<NodeAddress> getConfiguredNodes();
 
+    long getWallClockMillis();
+
     FeatureRange getSupportedLevels();
 
     /** Any thread may call it. */

@@ -35,6 +35,7 @@ final class Observations {
     private final List<NodeAddress> configuredNodes;
     private final long startNanos;
     private long nowNanos;
+    private long wallClockMillis;
 
     Observations(long nowNanos) {
         this(nowNanos, List.of());
@@ -50,6 +51,7 @@ final class Observations {
     Observations createCopy() {
         Observations copy = new Observations(startNanos, configuredNodes);
         copy.nowNanos = nowNanos;
+        copy.wallClockMillis = wallClockMillis;
         copy.samples.putAll(samples);
         copy.overruns.putAll(overruns);
         copy.ownAddresses.putAll(ownAddresses);
@@ -59,6 +61,14 @@ final class Observations {
 
     void advanceTime(long newNowNanos) {
         nowNanos = newNowNanos;
+    }
+
+    void setWallClockMillis(long newWallClockMillis) {
+        wallClockMillis = newWallClockMillis;
+    }
+
+    long getWallClockMillis() {
+        return wallClockMillis;
     }
 
     void addReport(int nodeId, NodeReport report) {

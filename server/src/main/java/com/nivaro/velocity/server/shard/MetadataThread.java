@@ -278,6 +278,11 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
     }
 
     @Override
+    public long getWallClockMillis() {
+        return context.config().environment().wallClock().millis();
+    }
+
+    @Override
     public List<NodeAddress> getConfiguredNodes() {
         return context.config().layout().getNodes();
     }

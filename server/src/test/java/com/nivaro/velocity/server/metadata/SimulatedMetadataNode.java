@@ -149,6 +149,11 @@ final class SimulatedMetadataNode implements MetadataHost, LogStorage {
     }
 
     @Override
+    public long getWallClockMillis() {
+        return 0;
+    }
+
+    @Override
     public List<NodeAddress> getConfiguredNodes() {
         return configuredNodes;
     }
