@@ -22,4 +22,13 @@ The same command was repeated with `2db630fc`, which also has the budgets of rec
 
 Again no answer was wrong. Each pair shows 1 to 2% more CPU time. In the missed run the fsync probe took up to 47 ms.
 
-Not measured: guarded appends, which now keep entries for late events, and the further read of each decision in a cluster that an earlier release created.
+It was repeated with `37956842`, which adds the send times of writes, the bounds on unsent answers and the checks of bindings:
+
+| Commit | p50 ms | p99.9 ms | Maximum ms | Late | CPU µs | Written B | Verdict |
+|---|---|---|---|---|---|---|---|
+| `ef833f45` | 6.0, 5.1, 4.9 | 17.1, 7.6, 45.3 | 62, 15, 90 | 7,399, 0, 37,225 | 31.7, 28.1, 24.3 | 190, 208, 210 | held with a late generator, held, missed |
+| `37956842` | 5.3, 5.0, 4.9 | 9.0, 7.6, 7.4 | 17, 28, 14 | 0, 134, 0 | 29.0, 28.5, 24.9 | 211, 214, 215 | held, held, held |
+
+No answer was wrong. The first run had 0.9% of steal, and the other two pairs show 2% more CPU time. In the missed run the fsync probe took up to 47 ms.
+
+Not measured: decisions after an accepted loss, guarded appends, which now keep entries for late events, and the further read of each decision in a cluster that an earlier release created.

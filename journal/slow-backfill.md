@@ -8,4 +8,10 @@
 - **Slow, not stuck.** With the fix, the original command failed again on a saturated machine (load 50 to 65 on 32 CPUs): 8.1 million events were left at the suite's timeout of 202 s.
   A second run was sampled and then stopped. All nine partitions had work, and 17.2 million events fell steadily by 17,000 per second, since a backfill yields to clients whose requests are late.
   Seed 3110 failed in the same way at the backfill of a rollback, with 0.9 million events left after 241 s.
-  The suite's timeout grows with the bytes on disk only, so that command needs spare CPU. The timeout was not changed.
+  The suite's timeout grows with the bytes on disk only, and was not changed.
+- **A second cause.** On a nearly idle machine the command failed too, with 9.1 million events left after 203 s. In an instrumented build a batch took 4 ms to scan, 44 ms to look up and 7 ms to commit, and then paused for 70 ms.
+  Each lookup read the event's block again, past the page cache.
+- **Its fix.** A lookup of several keys keeps its last block (`RecentBlock`; `SegmentStoreTest.readsABlockOnceForConsecutiveEvents` fails without it). The same phases then took 5, 12, 10 and 22 ms, which is about 46,000 events/s
+  on nine shards instead of 18,000.
+- **Open.** The command still failed at `37956842`, beside other work, with 7.1 million events left after 206 s. A full window would need about 150,000 events/s. What remains is one index lookup for each event, in case a decision has
+  updated it, with one batch in flight per partition. `BackfillReadsTest` counts those lookups, and is expected to fail.
