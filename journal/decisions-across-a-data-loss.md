@@ -10,7 +10,7 @@
 
 | Where the `DECIDE` is when its node learns of the loss | Rule |
 |---|---|
-| Not received yet | The node reads the binding, and repeats the `BIND` unless that names this partition (`BindingRenewal`). It does the same without a known loss if the request or the node was delayed by a second. |
+| Not received yet | The node reads the binding, and repeats the `BIND` unless that names this partition and [cannot have been replaced](replaced-binding-in-one-partition.md) (`BindingRenewal`). It does the same without a known loss if the request or the node was delayed by a second. |
 | In that check, on the link to the owner, or in the owner's queue | It gets `no_quorum`, and its retry is checked. |
 | Logged, but not committed | The owner proves no read until it has committed, so the search for kept outcomes finds it. |
 

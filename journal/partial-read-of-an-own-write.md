@@ -10,6 +10,6 @@
 
 **Test.** Both cases of `ReadTest.allowsAPartialAnswerOnlyWithTheOwnOffsets` failed before. The finder's script and its control pass on real processes.
 
-**Cost.** Such a read waits, or ends with `position_not_reached`, while an own write is in a missing source and has not arrived.
+**Cost.** Such a read waits, or ends with `position_not_reached`, while an own write is in a missing source and has not arrived, or [the replica cannot tell after a restart](partial-read-after-a-restart.md).
 
 **Elsewhere.** No other read can be partial.

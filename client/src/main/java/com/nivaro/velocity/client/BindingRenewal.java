@@ -22,9 +22,10 @@ final class BindingRenewal {
         int bindingPartition = call.cluster()
                 .writePartitionKey(bindingBody, DecisionCalls.IDEMPOTENCY_KEY_LABEL, IdempotencyKeys.removeQuotes(key));
         bindingBody.writeBytes(reader.readBytes(reader.getRemaining()));
-        // A partition stores one outcome for each idempotency key, so a binding to keyPartition suffices.
+        // A binding that replaces a lost one can name another primary key of keyPartition, which only a BIND detects.
         return DecisionCalls.findBinding(call, key, ReadOptions.DEFAULTS)
-                .thenCompose(binding -> binding.keyPartition().equals(Optional.of(keyPartition))
+                .thenCompose(binding -> !binding.mayFollowLoss()
+                                && binding.keyPartition().equals(Optional.of(keyPartition))
                         ? CompletableFuture.completedFuture(true)
                         : call.submitWrite(
                                 FrameType.BIND, bindingPartition, bindingBody, (answer, partition, nodeId) -> true));

@@ -148,8 +148,9 @@ public final class RequestRouter {
     }
 
     /**
-     * Binds the idempotency key in the routed decision {@code body}, unless it is bound to {@code keyPartition}. Fails
-     * with {@link ErrorCode#IDENTITY_CONFLICT} if another request has taken the key since accepted data loss.
+     * Binds the idempotency key in the routed decision {@code body}, unless a partition that has lost no data binds it to
+     * {@code keyPartition}. Fails with {@link ErrorCode#IDENTITY_CONFLICT} if another request has taken the key
+     * since accepted data loss.
      */
     public CompletableFuture<?> renewBinding(byte[] body, int keyPartition, long schemaVersion, long deadlineNanos) {
         return BindingRenewal.renewBinding(

@@ -330,6 +330,42 @@ final class MetadataLossTest {
                 .isNotNull();
     }
 
+    @Test
+    void refusesADelayedDecisionWhoseKeyIsBoundToAnotherCardOfItsPartition() throws IOException {
+        String otherCard = IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> "card-" + index)
+                .filter(card -> findCardPartition(card) == findCardPartition("card"))
+                .findFirst()
+                .orElseThrow();
+        cluster.stopNode(3);
+        sendReversalStep(FrameType.BIND, "card");
+        acceptLossOfTwoDisks();
+        sendReversalStep(FrameType.BIND, otherCard);
+
+        assertThatThrownBy(() -> sendReversalStep(FrameType.DECIDE, "card"))
+                .hasMessageContaining("the idempotency key was used for another request");
+        sendReversalStep(FrameType.DECIDE, otherCard);
+    }
+
+    /** The lookup of a client of release 0.2.0 follows only the binding. */
+    @Test
+    void restoresALostBindingWhenItsOutcomeReplays() throws IOException {
+        sendReversalStep(FrameType.DECIDE, "card");
+        client.read(STREAM, "card", "card", ReadOptions.DEFAULTS.withPinnedNode(3));
+        acceptLossOfTwoDisks();
+
+        DecisionRequest retry =
+                DecisionRequest.of("reverse", "reversal", "card").withEventId("charge");
+        assertThat(client.decide(STREAM, retry).replayed()).isTrue();
+        // Only a stored binding gives this message.
+        assertThatThrownBy(() -> sendReversalStep(FrameType.BIND, "other"))
+                .hasMessageContaining("the idempotency key was used for another request");
+    }
+
+    private int findCardPartition(String card) {
+        return client.read(STREAM, "card", card).position().partition();
+    }
+
     /** Continues from what node 3 has. */
     private void acceptLossOfTwoDisks() throws IOException {
         cluster.stopAllNodes();

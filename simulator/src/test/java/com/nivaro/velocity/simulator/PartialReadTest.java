@@ -4,6 +4,7 @@ import static com.nivaro.velocity.simulator.DeltaSubscriptionTest.createScenario
 import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.simulator.cluster.ClusterSettings;
@@ -126,6 +127,32 @@ class PartialReadTest {
         Aggregates answer = (Aggregates) readPartially(0, List.of());
         assertThat(answer.values()).endsWith(0L, 0L);
         assertThat(answer.header().stalenessMillis()).isEqualTo(answer.header().asOf());
+    }
+
+    /** See {@code journal/partial-read-after-a-restart.md}. */
+    @Test
+    @ExpectedToFail(message = "the partial read after the restart")
+    void acceptsAReflectedTokenOfTheMissingSourceAfterARestart() {
+        scenario.append(scenario.createCharge(5));
+        // This write has no delta for partition 1.
+        Position token = scenario.append(
+                        scenario.simulation.workload.createCharge(scenario.findKey(0), scenario.findKey(2), 7))
+                .position();
+        assertThat(readPartially(0, List.of(token))).isInstanceOf(Aggregates.class);
+        sourceNodes.forEach(SimulatedNode::kill);
+        scenario.runForMillis(1_000);
+        assertThat(readPartially(0, List.of(token))).isInstanceOf(Aggregates.class);
+
+        for (SimulatedNode node : scenario.cluster.getNodes().subList(0, 3)) {
+            node.kill();
+            node.start();
+            scenario.runForMillis(2_000);
+        }
+
+        assertThat(((Aggregates) readPartially(0, List.of())).values()).endsWith(1L, 5L);
+        assertThat(readPartially(0, List.of(token)))
+                .as("the partial read after the restart")
+                .isInstanceOf(Aggregates.class);
     }
 
     @Test

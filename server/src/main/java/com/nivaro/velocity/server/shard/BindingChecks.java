@@ -144,14 +144,6 @@ final class BindingChecks {
                     binding.requestId,
                     ErrorCode.NO_QUORUM,
                     "data loss was accepted during the lookup of the idempotency key");
-        } else if (keptPosition != null) {
-            // The partition would refuse a new binding of a decision that is unavailable, whose outcome still replays.
-            Responses.writeAnswer(
-                    connection.beginResponse(),
-                    binding.requestId,
-                    answer -> answer.writeVarLong(keptPosition.epoch())
-                            .writeVarLong(keptPosition.offset())
-                            .writeBoolean(false));
         } else if (!connection.isClosed()) {
             ByteWriter frame = new ByteWriter();
             (binding.check == Check.LOST_BINDING ? FrameType.DECIDE : FrameType.BIND).beginFrame(frame);
@@ -159,9 +151,12 @@ final class BindingChecks {
                     .writeVarLong(binding.partition)
                     .writeVarLong(remainingMillis)
                     .writeBytes(binding.body);
-            connection.dispatchRequest(
-                    new ByteReader(frame.getArray(), Integer.BYTES, frame.getSize() - Integer.BYTES),
-                    binding.check != Check.QUOTED_SPELLING);
+            ByteReader request = new ByteReader(frame.getArray(), Integer.BYTES, frame.getSize() - Integer.BYTES);
+            if (keptPosition == null) {
+                connection.dispatchRequest(request, binding.check != Check.QUOTED_SPELLING);
+            } else {
+                connection.restoreBinding(request, keptPosition);
+            }
         }
     }
 

@@ -6,6 +6,7 @@ import com.nivaro.velocity.engine.host.ClientSession;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.MonotonicClock;
+import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.ClockFrames;
@@ -279,6 +280,11 @@ final class ClientConnection extends FrameHandler implements ClientSession {
         } else {
             shard.receiveRequest(this, frame);
         }
+    }
+
+    /** Executes the checked {@code BIND} in {@code frame}, whose key has an outcome at {@code keptPosition}. */
+    void restoreBinding(ByteReader frame, Position keptPosition) {
+        shard.receiveRequest(new KeptOutcomeSession(this, keptPosition), frame);
     }
 
     AcceptedLossTracker getLossTracker() {
