@@ -15,3 +15,5 @@ same incarnation is adopted like one from a link. It uses the request of an empt
 **Cost.** One thread, and two connection attempts per second for each such node. The start does not wait for it.
 
 **Elsewhere.** An empty node already asks every configured node. A node that neither the map nor `nodes` lists is still refused: there is no address against which to check its certificate.
+
+**Open.** `OutdatedMapTest.keepsTheWritesOfALaterMemberThatIsNotConfigured` is expected to fail: after `accept-data-loss`, acknowledged events are missing although node 6 runs and has them.

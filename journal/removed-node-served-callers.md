@@ -7,3 +7,4 @@
 - **Test.** `RemovedNodeTest`.
 - **Cost.** A client that knows only removed nodes cannot connect, as if they were stopped.
 - **Elsewhere.** A node that was stopped or cut off at its removal serves until the first refusal of a link, and never learns of it if no node of its map is still a member. The machine still has the cluster secret.
+- **Open.** `RemovedNodeTest.refusesARevokedCredentialWhileNoMemberAnswers` is expected to fail: while the members are stopped, such a node accepts a connection with a revoked credential.

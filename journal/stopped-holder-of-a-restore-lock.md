@@ -16,3 +16,5 @@ and an attempt that fails after replacing some grants would make those intact di
 **Cost.** If the holder is permanently lost between its lock and the others' fetch of the map, the restore must be repeated.
 
 **Elsewhere.** `cluster init` has no lock.
+
+**Open.** `RestoredStartTest.startsTwoZonesWhileTheHolderOfALockIsStopped` is expected to fail: two whole zones still wait after 15 s, although a node without the lock is passed over after 10 s.

@@ -2,6 +2,7 @@ package com.nivaro.velocity.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
@@ -10,6 +11,7 @@ import com.nivaro.velocity.protocol.NodeAddress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,34 +24,18 @@ import org.junit.jupiter.api.io.TempDir;
 final class OutdatedMapTest {
     private static final String STREAM = "transactions";
     private static final List<Integer> COPIED_NODE_IDS = List.of(1, 2);
+    private static final List<String> CARDS =
+            IntStream.range(0, 20).mapToObj(index -> "card-" + index).toList();
 
     @TempDir
     Path directory;
 
     @Test
     void keepsTheWritesOfAConfiguredNodeThatJoinedAfterTwoDisksWereCopied() throws IOException {
-        List<String> cards =
-                IntStream.range(0, 20).mapToObj(index -> "card-" + index).toList();
         try (InProcessCluster cluster = new InProcessCluster(directory, "")) {
-            cluster.startAllNodes();
-            cluster.stopAllNodes();
+            writeAfterCopiesAndStopCopiedNodes(cluster);
             for (int nodeId : COPIED_NODE_IDS) {
-                copyDisk(nodeId);
-            }
-            cluster.startAllNodes();
-            try (VelocityClient client = cluster.connectClient()) {
-                replaceThirdNode(cluster, client);
-                cards.forEach(card -> client.append(
-                        STREAM,
-                        Event.withId("charge")
-                                .with("card", card)
-                                .with("merchant", "shop")
-                                .with("amount", 1)));
-                cards.forEach(card -> client.read(STREAM, "card", card, ReadOptions.DEFAULTS.withPinnedNode(6)));
-            }
-
-            COPIED_NODE_IDS.forEach(cluster::stopNode);
-            for (int nodeId : COPIED_NODE_IDS) {
+                configureReplacement(cluster, nodeId);
                 startFromCopy(cluster, nodeId);
             }
             try (VelocityClient client = cluster.connectClient()) {
@@ -57,12 +43,60 @@ final class OutdatedMapTest {
                         "the map has node 6",
                         () -> client.getStatus().nodes().stream().anyMatch(node -> node.id() == 6));
                 cluster.acceptDataLoss(client);
-                assertThat(cards)
-                        .allMatch(card -> client.readEvent(STREAM, card, "charge", ReadOptions.DEFAULTS)
-                                        .event()
-                                != null);
+                assertWritesAreStored(client);
             }
         }
+    }
+
+    @Test
+    @ExpectedToFail(message = "the cards with an acknowledged charge")
+    void keepsTheWritesOfALaterMemberThatIsNotConfigured() throws IOException, InterruptedException {
+        try (InProcessCluster cluster = new InProcessCluster(directory, "")) {
+            writeAfterCopiesAndStopCopiedNodes(cluster);
+            for (int nodeId : COPIED_NODE_IDS) {
+                startFromCopy(cluster, nodeId);
+            }
+            // Node 6 connects to both nodes in this time.
+            Thread.sleep(Duration.ofSeconds(2));
+            try (VelocityClient client = cluster.connectClient()) {
+                InProcessCluster.waitUntil("every partition has an owner", () -> {
+                    COPIED_NODE_IDS.forEach(nodeId -> client.acceptDataLossAsync(nodeId)
+                            .exceptionally(_ -> null)
+                            .join());
+                    return client.getStatus().partitions().stream().allMatch(partition -> partition.ownerNodeId() > 0);
+                });
+                assertWritesAreStored(client);
+            }
+        }
+    }
+
+    private void writeAfterCopiesAndStopCopiedNodes(InProcessCluster cluster) throws IOException {
+        cluster.startAllNodes();
+        cluster.stopAllNodes();
+        for (int nodeId : COPIED_NODE_IDS) {
+            copyDisk(nodeId);
+        }
+        cluster.startAllNodes();
+        try (VelocityClient client = cluster.connectClient()) {
+            replaceThirdNode(cluster, client);
+            CARDS.forEach(card -> client.append(
+                    STREAM,
+                    Event.withId("charge")
+                            .with("card", card)
+                            .with("merchant", "shop")
+                            .with("amount", 1)));
+            CARDS.forEach(card -> client.read(STREAM, "card", card, ReadOptions.DEFAULTS.withPinnedNode(6)));
+        }
+
+        COPIED_NODE_IDS.forEach(cluster::stopNode);
+    }
+
+    private static void assertWritesAreStored(VelocityClient client) {
+        assertThat(CARDS)
+                .as("the cards with an acknowledged charge")
+                .allMatch(card -> client.readEvent(STREAM, card, "charge", ReadOptions.DEFAULTS)
+                                .event()
+                        != null);
     }
 
     private static void replaceThirdNode(InProcessCluster cluster, VelocityClient client) throws IOException {
@@ -90,12 +124,15 @@ final class OutdatedMapTest {
         cluster.deleteMarker(nodeId);
         cluster.deleteData(nodeId, "");
         Files.move(directory.resolve("copy-" + nodeId), directory.resolve("data-" + nodeId));
+        cluster.startNode(nodeId);
+    }
+
+    private static void configureReplacement(InProcessCluster cluster, int nodeId) throws IOException {
         Path configFile = cluster.getConfigFile(nodeId);
         Files.writeString(
                 configFile,
                 Files.readString(configFile)
                         .replace("{id: 3,", "{id: 6,")
                         .replace(":" + cluster.getPort(3), ":" + cluster.getPort(6)));
-        cluster.startNode(nodeId);
     }
 }

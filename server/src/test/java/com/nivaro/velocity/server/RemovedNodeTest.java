@@ -4,18 +4,23 @@ import static com.nivaro.velocity.server.InProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.nivaro.velocity.checker.ExpectedToFail;
+import com.nivaro.velocity.client.Credential;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.VelocityException;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,6 +72,41 @@ class RemovedNodeTest {
                                 .contains(EXPECTED_MESSAGE));
                 waitUntil("the members are healthy", () -> client.getStatus().isHealthy());
             }
+        }
+    }
+
+    /** The members are stopped, so that none can refuse a link, as for a node that is cut off. */
+    @Test
+    @ExpectedToFail(message = "the refusal of a revoked credential")
+    void refusesARevokedCredentialWhileNoMemberAnswers(@TempDir Path directory) throws IOException {
+        Credential credential = Credential.generate();
+        Path credentialsFile = Files.writeString(
+                directory.resolve("member-credentials"),
+                "operator %s *=admin\n".formatted(Credential.computeHash(credential.getSecret())));
+        Files.copy(credentialsFile, directory.resolve("outdated-credentials"));
+        var builder = VelocityClient.builder().credential(credential).timeout(Duration.ofSeconds(60));
+        try (var cluster =
+                new InProcessCluster(directory, "credentials_file: member-credentials\nallow_plaintext: true\n")) {
+            cluster.startAllNodes();
+            NodeAddress node = cluster.configureJoiningNode(NODE_ID);
+            Path configFile = cluster.getConfigFile(NODE_ID);
+            Files.writeString(
+                    configFile, Files.readString(configFile).replace("member-credentials", "outdated-credentials"));
+            try (VelocityClient client =
+                    builder.servers("127.0.0.1:" + cluster.getPort(1)).connect()) {
+                client.submitMetadataCommand(new MetadataCommand.Rebalance(List.of(node), List.of(NODE_ID)), false);
+                cluster.startNode(NODE_ID);
+                cluster.stopNode(NODE_ID);
+                client.submitMetadataCommand(new MetadataCommand.RemoveNodes(List.of(NODE_ID)), false);
+            }
+            Files.writeString(credentialsFile, "");
+            cluster.stopAllNodes();
+
+            cluster.startNode(NODE_ID);
+            builder.servers("127.0.0.1:" + node.port());
+            assertThat(catchThrowable(() -> builder.connect().close()))
+                    .as("the refusal of a revoked credential")
+                    .isInstanceOf(VelocityException.class);
         }
     }
 

@@ -4,6 +4,7 @@ import static com.nivaro.velocity.server.backup.PaymentTraffic.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.server.InProcessCluster;
@@ -19,6 +20,7 @@ import com.nivaro.velocity.server.restore.StoredBackups;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,6 +95,19 @@ final class RestoredStartTest {
         assertBackupIsServed();
     }
 
+    /** Without the lock, nodes 2 and 3 start after node 1 has been absent for 10 s. */
+    @Test
+    @ExpectedToFail(message = "the start of two restored zones")
+    void startsTwoZonesWhileTheHolderOfALockIsStopped() throws Exception {
+        Future<?> secondStart = startWaitingNode(2);
+        winLocksAndStop(1, false);
+        Future<?> thirdStart = startWaitingNode(3);
+
+        assertThat(secondStart).as("the start of two restored zones").succeedsWithin(Duration.ofSeconds(15));
+        thirdStart.get(1, TimeUnit.MINUTES);
+        assertOutcomeIsRestored();
+    }
+
     @Test
     void releasesTheLocksOfARestartedHolderToANodeWithALowerId() throws Exception {
         Future<?> thirdStart = startWaitingNode(3);
@@ -117,6 +132,10 @@ final class RestoredStartTest {
 
     private void assertBackupIsServed() throws IOException {
         cluster.startAllNodes();
+        assertOutcomeIsRestored();
+    }
+
+    private void assertOutcomeIsRestored() {
         try (VelocityClient client = cluster.connectClient()) {
             assertThat(client.findOutcome(STREAM, "refund", "refund-1")).isPresent();
         }
