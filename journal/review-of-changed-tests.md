@@ -91,3 +91,17 @@ After the [third](tests-against-reverted-fixes.md#third-review-of-changed-tests)
 | `ConsumerLoopTest`, `FileImporterTest`, `HardLimitTest`, `NodeCertificateTest`, `FirstSchemaLimitTest`, `BackfillUpdateExpiryTest`, `ShortenedRetentionTest`, `WalFixture`, `FakeNode`, `FakeRequest`, `BenchmarkShard` | Helpers serve new cases | As strict: the earlier cases get the same input |
 | `InProcessCluster.deleteMarker` | Also deletes the restore marker | As strict: a reboot loses both |
 | `AnswerBacklogTest`, `InputDelayTrackerTest` | A second case with delayed reads; another package | Not independently reviewed |
+
+## Fifth review
+
+Another model read the edits of the first four tests below since `dedae369`, and every edit of an existing test from `f45611ad` to `266e61b6`. It wrote only those of the last row.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `AnswerBacklogTest` | A second case with delayed reads; the event ids contain the delay | Stricter: the case without a delay keeps its request count, attempt limit and assertion |
+| `ScalingTest` | After a refused `safe-to-stop`, status must name a slow fsync, or have no problem | Stricter than at `dedae369`, but **still weaker** in one case than at `7863be6b`, which allowed no refusal: a temporary wrong refusal passes while status is healthy or names a slow fsync |
+| `InputDelayTrackerTest` | Another package; two more cases | Stricter; the earlier cases are unchanged |
+| `SegmentExpiryTest`, interrupted scan | Expects a resumed scan instead of a failure | Intended, as strict: both later assertions remain. The last two offsets are adjacent only if the rewrite happened during the scan |
+| `CredentialStatusTest`, `MetadataLossTest`, `PartialReadTest` | New cases | As strict or stricter; no existing line has changed |
+| `SimulatedMetadataNode` | Implements the new `getWallClockMillis` as 0 | As strict, but its tests do not exercise that clock |
+| `OutdatedMapTest`, `RestoredStartTest`, `RemovedNodeTest` | One expected failure each; in the first two, code moved into helper methods | Not independently reviewed |
