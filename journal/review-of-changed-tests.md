@@ -105,3 +105,5 @@ Another model read the edits of the first four tests below since `dedae369`, and
 | `CredentialStatusTest`, `MetadataLossTest`, `PartialReadTest` | New cases | As strict or stricter; no existing line has changed |
 | `SimulatedMetadataNode` | Implements the new `getWallClockMillis` as 0 | As strict, but its tests do not exercise that clock |
 | `OutdatedMapTest`, `RestoredStartTest`, `RemovedNodeTest` | One expected failure each; in the first two, code moved into helper methods | Not independently reviewed |
+
+After that review, `ScalingTest` went back to its single call of `safe-to-stop`, which has never been seen to fail. It keeps the added assertion on the refusal.

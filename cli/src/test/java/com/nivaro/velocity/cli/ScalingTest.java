@@ -15,7 +15,6 @@ import java.io.PrintStream;
 import java.net.Proxy;
 import java.net.URI;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -41,7 +40,7 @@ class ScalingTest {
         runCommand("append transactions card=c1 merchant=first amount=700 --id e1", directory)
                 .getOutput();
         assertThat(runCommand("node drain 1", directory).getError()).contains("last active node of zone a");
-        waitUntilFirstNodeIsSafeToStop();
+        assertThat(runCommand("node safe-to-stop 1", directory).getOutput()).contains("safe to stop");
         CommandResult refusal = runCommand("node safe-to-stop 1 2", directory);
         assertThat(refusal.exitStatus()).isEqualTo(1);
         assertThat(refusal.output()).contains("would lose their majority: their replicas on nodes [1, 2");
@@ -73,23 +72,6 @@ class ScalingTest {
         runCommand("cluster stop", directory).getOutput();
         runCommand("cluster start", directory).getOutput();
         assertFirstEventIsReadable(cluster.getNodes().getFirst());
-    }
-
-    /** The command rightly refuses while an fsync of node 2 or 3 is slow, which can happen at any time on a busy machine. */
-    private void waitUntilFirstNodeIsSafeToStop() throws InterruptedException {
-        long deadlineNanos = System.nanoTime() + Duration.ofSeconds(60).toNanos();
-        CommandResult result = runCommand("node safe-to-stop 1", directory);
-        while (result.output().startsWith("not safe") && System.nanoTime() < deadlineNanos) {
-            JsonNode problems = JsonMapper.shared()
-                    .readTree(runCommand("status --json", directory).output())
-                    .required("problems");
-            if (!problems.isEmpty()) {
-                assertThat(problems.toString()).as(result.output()).containsAnyOf("for fsync", "cannot sync a write");
-            }
-            Thread.sleep(200);
-            result = runCommand("node safe-to-stop 1", directory);
-        }
-        assertThat(result.getOutput()).contains("safe to stop");
     }
 
     private void growAndShrink(LocalCluster cluster) throws IOException {
