@@ -14,3 +14,16 @@ All ran on one 32-CPU machine beside other tests, at a load of 20 to 180, so the
 
 Four of the seven other cases failed on timing, and passed when repeated with less load. One expects a healthy status beside a wrong clock, and passed without that expectation.
 One was the [generated client](generated-python-client.md), which was then fixed. The last expects two nodes to serve after a clean stop of all three, which would be unsafe.
+
+## After the later fixes
+
+| Check | Commit | Result |
+|---|---|---|
+| A second independent check of histories, with the Java client, schema changes, moves with cuts, and restores | `7863be6b` | About 652,000 requests and a reading of the code led to four bugs, which are fixed |
+| The same check, seed 21 | `c4f978b8` | No violation in 206,730 requests; it caught 79 of 79 planted errors |
+| Rolling upgrade from 0.2.0 with a rollback, as above | `266e61b6` | No error and no violation |
+| Simulator, 1,500 seeds from 1010001, with moves and schema changes | `266e61b6` | Passed |
+| Fault suite, three nodes, 100,000/s, seed 2701 | `7863be6b`, `37956842` | **Both failed** at the timeout of a [slow backfill](slow-backfill.md) |
+| 113 cases of the scripts that showed earlier bugs, without their controls | `2235106c` | 110 passed |
+
+One of the other three had an outage of 6.8 s against its limit of 5 s at a load of about 70, and 3.2 s when it was repeated with less. The other two are those with the wrong clock and the clean stop.

@@ -31,3 +31,5 @@ Without a loss, only a decision that was delayed by a second takes the read. Thr
 |---|---|
 | Write each new binding of such a partition to all partitions | It permanently multiplies the writes and the storage of those keys by the partition count. |
 | Log each loss in every partition, and let `DECIDE` name the last loss that its check knew | It needs a new command, checkpoint field and request format. It is the fix that is left to try. |
+
+A node also checks the binding if the decision's own partition is in a later timeline, which it knows before the metadata does. Without that, `MetadataLossTest.bindsTheKeyOfADelayedDecisionAgain` failed once on a busy machine.

@@ -8,3 +8,5 @@
 - **Cost.** A client that knows only removed nodes cannot connect, as if they were stopped.
 - **Elsewhere.** A node that was stopped or cut off at its removal serves until the first refusal of a link, and never learns of it if no node of its map is still a member. The machine still has the cluster secret.
 - **Open.** `RemovedNodeTest.refusesARevokedCredentialWhileNoMemberAnswers` is expected to fail: while the members are stopped, such a node accepts a connection with a revoked credential.
+
+A running node can miss the map that removes it, and its open links were never refused; `RemovedNodeTest` failed so once on a busy machine. Members now close a removed node's links, so that it makes a new handshake.

@@ -213,6 +213,6 @@ The same model read every edit of an existing test from `6659ebd4` to `7863be6b`
 | `StorageFailureTest` | Also stops the third node, and asserts the status | Stricter |
 | `SegmentExpiryTest`, `FileImporterTest`, `KeySpellingTest`, `SlowGroupTest`, `UnloadableCheckpointTest` | New cases only | Stricter |
 
-`ScalingTest` was wrong: it required that its one call of `node safe-to-stop 1` succeeds. The command must refuse while a log
-write of node 2 or 3 has waited 300 ms for fsync, or their disk probe 1 s. The test now repeats a refused call for up to 60 s,
-and also checks the reason for which two nodes cannot stop. This was found by reading, and no failure was reproduced.
+`ScalingTest` requires that its one call of `node safe-to-stop 1` succeeds. The command must refuse while a log
+write of node 2 or 3 has waited 300 ms for fsync, or their disk probe 1 s. A retry was added, judged weaker by two reviews, and removed.
+The test now also checks the reason for which two nodes cannot stop. This was found by reading, and no failure was reproduced.

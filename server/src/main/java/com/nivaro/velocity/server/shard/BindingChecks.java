@@ -53,7 +53,7 @@ final class BindingChecks {
         this.announcedSchemaVersion = announcedSchemaVersion;
     }
 
-    /** Returns whether the routed {@code BIND} in {@code frame}, which is not advanced, needs {@link Check#KEPT_OUTCOME}. */
+    /** Returns whether the routed step in {@code frame}, which is not advanced, needs a check because of a loss. */
     boolean mayFollowLoss(ByteReader frame, Shard shard) {
         ByteReader envelope = new ByteReader(frame.getArray(), frame.getOffset(), frame.getRemaining());
         FrameType.read(envelope);

@@ -275,7 +275,9 @@ final class ClientConnection extends FrameHandler implements ClientSession {
                 && FrameType.BIND.isTypeOf(frame)
                 && clients.getBindingChecks().mayFollowLoss(frame, shard)) {
             clients.getBindingChecks().receiveBinding(BindingChecks.Check.KEPT_OUTCOME, this, frame);
-        } else if (!hasCheckedOutcomes && FrameType.DECIDE.isTypeOf(frame) && mayHaveLostBindings()) {
+        } else if (!hasCheckedOutcomes
+                && FrameType.DECIDE.isTypeOf(frame)
+                && (mayHaveLostBindings() || clients.getBindingChecks().mayFollowLoss(frame, shard))) {
             clients.getBindingChecks().receiveBinding(BindingChecks.Check.LOST_BINDING, this, frame);
         } else {
             shard.receiveRequest(this, frame);

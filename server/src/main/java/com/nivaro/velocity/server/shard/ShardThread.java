@@ -166,6 +166,7 @@ public final class ShardThread implements ShardHost {
     public void updateLayout(ClusterLayout layout) {
         executeTask(() -> {
             links.updateNodes(layout);
+            closeRemovedPeers();
             getShard().updateLayout(layout);
             clients.announceLayout(layout);
         });
@@ -378,6 +379,16 @@ public final class ShardThread implements ShardHost {
             return new PeerConnection(
                     channel, frames, getShard(), context.peerMonitor().getDetector(nodeId));
         });
+    }
+
+    /** A removed node can miss the last map. It then learns of its removal from the refusal of its next handshake. */
+    private void closeRemovedPeers() {
+        List<Integer> removedNodeIds = context.view().getState().removedNodeIds();
+        incomingPeerChannels.entrySet().stream()
+                .filter(entry -> removedNodeIds.contains(entry.getKey().nodeId()))
+                .map(Map.Entry::getValue)
+                .toList()
+                .forEach(Channel::close);
     }
 
     private long runIteration() {
