@@ -14,4 +14,4 @@ and [checks](kafka-added-field-limits.md) every optional field that `--map` does
 **Cost.** In a group that was reset, or that comes from 0.1.0, a stray invalid value stops the connector if it is the first of its optional field since then. `--map FIELD=value.FIELD` ends that.
 
 **Elsewhere.** A replaced topic lost the columns too, and a consumer that had only new partitions never had them; both are fixed. A group of 0.2.0 begins with the columns of its next record,
-so that an upgrade adds no stop. A group whose offsets have expired, or [were deleted with their topic](kafka-offsets-deleted-with-their-topic.md), cannot be told from a new one.
+so that an upgrade adds no stop. A group whose offsets have expired, or [were deleted with their topic](kafka-offsets-deleted-with-their-topic.md), takes them from its registration in the cluster.

@@ -21,8 +21,8 @@ named another record. A partition without a first record had no commit.
 | A partition that was added while the group was stopped (from a test of this fix) | The metadata has the partition count at the group's start, so it is read from offset 0 |
 | No coordinator just after an assignment | The partitions stay paused, and the lookup is repeated |
 
-**Not detectable.** Expired group offsets look like a new group, and a compacted record looks like a transaction marker or an aborted record. The first is logged. Both are in
-`docs/kafka.md`, and have a test that is expected to fail.
+**Not detectable.** A compacted record looks like a transaction marker or an aborted record. That is in `docs/kafka.md`, and has a test that is expected to fail.
+Expired group offsets need [a record in the cluster](kafka-offsets-deleted-with-their-topic.md).
 
 **Tests.** `ConsumerLoopTest` (`commitsTheDivergentOffsetAfterATruncation` and its neighbours), and the end of `KafkaConnectorTest.followsTheSchema…` for a gap on a real broker.
 Also run with real brokers: both original cases, a truncation while stopped and a topic replaced under a paused connector (each with both group protocols), and a gap with its remedy.

@@ -253,6 +253,16 @@ public final class VelocityClient implements AutoCloseable {
         return waitFor(this::markHistoryAsync);
     }
 
+    /**
+     * Stores {@code value} for a connector's source {@code name} unless that has one, and returns the stored one. Before
+     * the second feature level, it stores nothing and returns {@code value}. Fails with {@code NOT_FOUND} if the source
+     * has none and the cluster has no space for it, or may have lost an earlier one and {@code isForced} is false.
+     */
+    public CompletableFuture<String> registerSourceAsync(String stream, String name, String value, boolean isForced) {
+        return calls.startCall(
+                "register_source", null, call -> MetadataCalls.registerSource(call, stream, name, value, isForced));
+    }
+
     /** Returns the time of the cluster. This machine's clock limits it only if the node asked reports no cluster time. */
     public CompletableFuture<Instant> readClusterTimeAsync(Duration timeout) {
         return calls.startCall("read_cluster_time", timeout, BackupCalls::readClusterTime);

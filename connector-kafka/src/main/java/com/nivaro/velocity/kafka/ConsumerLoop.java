@@ -43,6 +43,7 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
     private final OffsetTracker offsets = new OffsetTracker();
     private final GroupProgress progress;
     private final RetryPolicy retries;
+    private final TopicRegistrations registrations;
     private final ConsumerPositions positions;
     private final OffsetCommitter committer;
     private final EndDetector endDetector;
@@ -76,7 +77,8 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
         this.progress = progress;
         retries = new RetryPolicy(log::writeLine);
         converter = new RecordConverter(mapping, destination, pipeline, offsets, progress, retries, log);
-        positions = new ConsumerPositions(consumer, admin, progress, converter, log);
+        registrations = new TopicRegistrations(destination, log);
+        positions = new ConsumerPositions(consumer, admin, registrations, progress, converter, log);
         committer = new OffsetCommitter(
                 consumer, destination, admin, positions, progress, this::getCompletedOffsets, retries, log);
         endDetector = new EndDetector(consumer, admin, log);
@@ -85,13 +87,14 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
     /** Keeps polling while the pipeline is full, with every partition paused, so that an outage causes no rebalance. */
     void pollRecords() {
         pipeline.processOutcomes();
-        if (positions.initializePartitions()) {
+        String gap = positions.findGap();
+        if (gap == null && positions.initializePartitions()) {
             committer.restartMark();
         }
+        registrations.renewRegistrations();
         committer.commitInBackground();
         convertBatches();
         rejections.endIntervalIfDue();
-        String gap = positions.findGap();
         // The records that have been polled are finished first, because Kafka may have deleted them too.
         if (gap != null && getPendingCount() == 0) {
             committer.commitNow();

@@ -1,5 +1,7 @@
 package com.nivaro.velocity.kafka;
 
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.VelocityException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -8,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -27,6 +31,7 @@ final class ConsumerPositions {
 
     private final Consumer<byte[], byte[]> consumer;
     private final TopicAdmin admin;
+    private final TopicRegistrations registrations;
     private final GroupProgress progress;
     private final RecordConverter converter;
     private final ConnectorLog log;
@@ -41,11 +46,13 @@ final class ConsumerPositions {
     ConsumerPositions(
             Consumer<byte[], byte[]> consumer,
             TopicAdmin admin,
+            TopicRegistrations registrations,
             GroupProgress progress,
             RecordConverter converter,
             ConnectorLog log) {
         this.consumer = consumer;
         this.admin = admin;
+        this.registrations = registrations;
         this.progress = progress;
         this.converter = converter;
         this.log = log;
@@ -71,7 +78,7 @@ final class ConsumerPositions {
         return seekCount;
     }
 
-    /** Returns the cause and the remedy once Kafka has deleted records that were not read. */
+    /** Returns the cause and the remedy once Kafka has deleted, or may have deleted, records that were not read. */
     @Nullable
     String findGap() {
         return gapDescription;
@@ -98,14 +105,35 @@ final class ConsumerPositions {
             }
             committed = consumer.committed(allPartitions, LOOKUP_TIMEOUT);
             earliestOffsets = consumer.beginningOffsets(
-                    partitions.stream()
+                    allPartitions.stream()
                             .filter(partition -> committed.get(partition) == null)
                             .toList(),
                     LOOKUP_TIMEOUT);
         } catch (RetriableException failure) {
-            log.writeLine("retrying the lookup of the offsets of %s: %s".formatted(partitions, failure.getMessage()));
-            nextLookupNanos = System.nanoTime() + RETRY_INTERVAL.toNanos();
+            scheduleLookup(failure);
             return false;
+        }
+        Map<String, TopicStart> earlierStarts = new HashMap<>();
+        for (Map.Entry<String, String> topic : topicIds.entrySet()) {
+            List<TopicPartition> topicPartitions = IntStream.range(0, partitionCounts.getOrDefault(topic.getKey(), 0))
+                    .mapToObj(index -> new TopicPartition(topic.getKey(), index))
+                    .toList();
+            TopicStart proposed = new TopicStart(
+                    topic.getValue(),
+                    System.currentTimeMillis(),
+                    GroupProgress.mergeColumns(committed.values(), converter.getFormat()),
+                    topicPartitions.stream()
+                            .map(partition -> earliestOffsets.getOrDefault(partition, 0L))
+                            .toList());
+            TopicStart registered = checkRegistration(
+                    topic.getKey(),
+                    proposed,
+                    topicPartitions.stream().anyMatch(partition -> committed.get(partition) != null));
+            if (registered == null) {
+                return false;
+            } else if (!registered.equals(proposed)) {
+                earlierStarts.put(topic.getKey(), registered);
+            }
         }
         for (TopicPartition partition : partitions) {
             String topicId = Objects.requireNonNull(topicIds.get(partition.topic()));
@@ -113,15 +141,21 @@ final class ConsumerPositions {
             if (start == null) {
                 // The group needs every record of a partition that was added later, so deleted ones are a gap.
                 long earliestOffset = Objects.requireNonNull(earliestOffsets.get(partition));
-                start = createStart(
-                        partition,
-                        topicId,
-                        earliestOffset == 0 || wasAddedLater(partition, topicId, committed) ? 0 : earliestOffset);
+                TopicStart earlierStart = earlierStarts.get(partition.topic());
+                boolean isNewerThanGroup = wasAddedLater(partition, topicId, committed)
+                        || (earlierStart != null && earlierStart.precedesPartition(topicId, partition.partition()));
+                start = createStart(partition, topicId, isNewerThanGroup ? 0 : earliestOffset);
             }
             progress.addPartition(partition, start, topicId, partitionCounts.getOrDefault(partition.topic(), 0));
             seekPartition(partition, start);
         }
         progress.inheritColumns(partitions, committed.values());
+        for (TopicPartition partition : partitions) {
+            TopicStart earlierStart = earlierStarts.get(partition.topic());
+            if (earlierStart != null && committed.get(partition) == null) {
+                progress.setColumnsIfAbsent(partition, earlierStart.columns());
+            }
+        }
         uninitializedPartitions.clear();
         restartReplacedTopics(topicIds);
         return true;
@@ -171,6 +205,35 @@ final class ConsumerPositions {
                 "the cluster was restored from a backup, has accepted data loss or is another cluster", rewindOffsets);
     }
 
+    /** Returns the group's start in {@code topic}, or null after it has scheduled a retry or found a gap. */
+    private @Nullable TopicStart checkRegistration(String topic, TopicStart proposed, boolean hasOffsets) {
+        TopicStart registered;
+        try {
+            registered = registrations.registerTopic(topic, proposed, hasOffsets || progress.trustsOffsets());
+        } catch (VelocityException refusal) {
+            if (refusal.getCode() == ErrorCode.NOT_FOUND) {
+                gapDescription = describeUnknownGroup(topic, refusal);
+            } else if (refusal.isRetryable()) {
+                scheduleLookup(refusal);
+            } else {
+                throw refusal;
+            }
+            return null;
+        }
+        List<Integer> partitionsWithGap = registered.listPartitionsBehind(proposed);
+        if (!partitionsWithGap.isEmpty()) {
+            gapDescription = describeExpiredOffsets(topic, partitionsWithGap);
+            return null;
+        }
+        return registered;
+    }
+
+    private void scheduleLookup(RuntimeException failure) {
+        log.writeLine("retrying the lookup of the offsets of %s: %s"
+                .formatted(uninitializedPartitions, failure.getMessage()));
+        nextLookupNanos = System.nanoTime() + RETRY_INTERVAL.toNanos();
+    }
+
     private void seekPartitions(String cause, Map<TopicPartition, OffsetAndMetadata> rewindOffsets) {
         if (!rewindOffsets.isEmpty()) {
             Map<TopicPartition, Long> offsets = new HashMap<>();
@@ -197,15 +260,35 @@ final class ConsumerPositions {
     private OffsetAndMetadata createStart(TopicPartition partition, String topicId, long earliestOffset) {
         if (earliestOffset > 0) {
             log.writeLine(
-                    "the group has no offset for %s, and starts at %s because Kafka has deleted the earlier records; if the group is not new, its offsets have expired (offsets.retention.minutes) or were deleted with an earlier topic of that name, and records may be lost"
+                    "the group has no offset for %s, and starts at %s because Kafka has deleted the earlier records; if the group is not new and has not run since `velocity upgrade finalize`, its offsets have expired (offsets.retention.minutes) or were deleted with an earlier topic of that name, and records may be lost"
                             .formatted(partition, earliestOffset));
         }
         return ResumePoints.createStart(topicId, earliestOffset).createCommit();
     }
 
+    private static String describeUnknownGroup(String topic, VelocityException refusal) {
+        return ("the group has no offset in topic %s, and may not be new: %s. If it has read a topic of this name before, apply the latest schema, and import any"
+                        + " unread events that Kafka has deleted. In either case, run the connector once with --trust-offsets to start at the earliest offsets")
+                .formatted(topic, refusal.getMessage());
+    }
+
+    private static String describeExpiredOffsets(String topic, List<Integer> partitions) {
+        return "the group's offsets in the partitions %s of %s have expired or were deleted, and Kafka has deleted records there, which the cluster may lack; %s"
+                .formatted(partitions, topic, describeRemedy(topic, partitions));
+    }
+
     private static String describeGap(TopicPartition partition, long position, long earliestOffset) {
-        return ("Kafka has deleted the offsets %s to %s of %s, which the cluster may lack; import those events from their source, or accept their loss,"
+        return "Kafka has deleted the offsets %s to %s of %s, which the cluster may lack; %s"
+                .formatted(
+                        position,
+                        earliestOffset - 1,
+                        partition,
+                        describeRemedy(partition.topic(), List.of(partition.partition())));
+    }
+
+    private static String describeRemedy(String topic, List<Integer> partitions) {
+        return ("import those events from their source, or accept their loss,"
                         + " then stop the group's connectors, run kafka-consumer-groups.sh --topic %s:%s --reset-offsets --to-earliest --execute, and start them again")
-                .formatted(position, earliestOffset - 1, partition, partition.topic(), partition.partition());
+                .formatted(topic, partitions.stream().map(String::valueOf).collect(Collectors.joining(",")));
     }
 }

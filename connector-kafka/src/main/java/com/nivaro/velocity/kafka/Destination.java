@@ -18,8 +18,11 @@ interface Destination {
     /** See {@link VelocityClient#markHistoryAsync}. */
     CompletableFuture<Lineage> markHistory();
 
-    /** One stream of a cluster. */
-    record ClusterStream(VelocityClient client, String name) implements Destination {
+    /** See {@link VelocityClient#registerSourceAsync}. */
+    CompletableFuture<String> registerTopic(String topic, String value, boolean isForced);
+
+    /** One stream of a cluster, as the consumer group {@code groupId} appends to it. */
+    record ClusterStream(VelocityClient client, String name, String groupId) implements Destination {
         /** Short, because the request to a silent node stays in flight for this long after each poll. */
         private static final Duration SCHEMA_TIMEOUT = Duration.ofSeconds(1);
 
@@ -36,6 +39,11 @@ interface Destination {
         @Override
         public CompletableFuture<Lineage> markHistory() {
             return client.markHistoryAsync();
+        }
+
+        @Override
+        public CompletableFuture<String> registerTopic(String topic, String value, boolean isForced) {
+            return client.registerSourceAsync(name, topic + " " + groupId, value, isForced);
         }
     }
 }

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.kafka;
 
 import com.nivaro.velocity.client.Lineage;
+import com.nivaro.velocity.ingest.EventFormat;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.math.BigInteger;
 import java.util.Collection;
@@ -72,6 +73,33 @@ final class GroupProgress {
                 points.setColumns(groupColumns);
             }
         }
+    }
+
+    /** Gives {@code partition} the columns of the group's {@link TopicStart}, unless a commit has supplied any. */
+    void setColumnsIfAbsent(TopicPartition partition, ColumnDigest columns) {
+        ResumePoints points = Objects.requireNonNull(pointsByPartition.get(partition));
+        points.setColumns(Objects.requireNonNullElse(points.findColumns(), columns));
+    }
+
+    /** Returns the newest columns in {@code commits}, none of them verified. A new group has those of {@code format}. */
+    static ColumnDigest mergeColumns(Collection<OffsetAndMetadata> commits, EventFormat format) {
+        ColumnDigest current = ColumnDigest.fromColumns(format.getStreamName(), format.getColumnNames(), 0);
+        List<ResumePoints> points = commits.stream()
+                .filter(Objects::nonNull)
+                .map(commit -> ResumePoints.parse(commit, ""))
+                .toList();
+        return points.stream()
+                .map(ResumePoints::findColumns)
+                .filter(Objects::nonNull)
+                .filter(columns -> columns.streamChecksum() == current.streamChecksum())
+                .sorted(Comparator.comparingLong(ColumnDigest::schemaVersion))
+                .reduce((earlier, later) -> later.inheritHistory(earlier, true))
+                .orElse(points.stream().anyMatch(ResumePoints::isEmpty) ? ColumnDigest.UNKNOWN : current)
+                .withVerifiedColumns(BigInteger.ZERO);
+    }
+
+    boolean trustsOffsets() {
+        return trustsOffsets;
     }
 
     Set<TopicPartition> getPartitions() {

@@ -30,7 +30,9 @@ public record KafkaConnector(ConnectorOptions options, RecordMapping mapping, Co
             try {
                 requireTopics(admin);
                 return consumeRecords(
-                        admin, new Destination.ClusterStream(client, mapping.getStreamName()), isStopRequested);
+                        admin,
+                        new Destination.ClusterStream(client, mapping.getStreamName(), options.groupId()),
+                        isStopRequested);
             } finally {
                 admin.close(Duration.ZERO);
             }

@@ -1,14 +1,20 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Timeline;
+import com.nivaro.velocity.protocol.VelocityException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 
 /** The history of a cluster with one partition, in which only marks take offsets. */
 public final class FakeHistory {
     private final List<Timeline> timelines = new ArrayList<>(List.of(new Timeline(new UUID(1, 0), 0)));
+    private final Map<String, String> registrations = new HashMap<>();
     private long offset;
 
     /** Returns the lineage of another cluster, which has a partition at each of {@code offsets}. */
@@ -22,13 +28,21 @@ public final class FakeHistory {
         return new Lineage(List.of(new Lineage.Partition(++offset, List.copyOf(timelines))));
     }
 
+    /** See {@link VelocityClient#registerSourceAsync}. */
+    public CompletableFuture<String> registerSource(String name, String value, boolean isForced) {
+        return isForced || timelines.size() == 1 || registrations.containsKey(name)
+                ? CompletableFuture.completedFuture(registrations.computeIfAbsent(name, _ -> value))
+                : CompletableFuture.failedFuture(new VelocityException(ErrorCode.NOT_FOUND, "restored"));
+    }
+
     public long getOffset() {
         return offset;
     }
 
-    /** Loses everything after {@code keptOffset}. */
+    /** Loses everything after {@code keptOffset}, and every registration. */
     public void forkHistory(long keptOffset) {
         offset = keptOffset;
+        registrations.clear();
         timelines.add(new Timeline(new UUID(1, timelines.size()), keptOffset));
     }
 }

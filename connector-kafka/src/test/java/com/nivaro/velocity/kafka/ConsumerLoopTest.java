@@ -64,8 +64,10 @@ final class ConsumerLoopTest {
     private final Map<TopicPartition, Long> committedOffsets = new HashMap<>();
     private final Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
     private final List<OffsetAndMetadata> seeks = new ArrayList<>();
+    private final List<ErrorCode> registrationFailures = new ArrayList<>();
     private int failedLookupCount;
     private String topicId = "first";
+    private long earliestOffset;
     private long highWatermark;
     private boolean acknowledgesDeadLetters;
     private final FakeHistory history = new FakeHistory();
@@ -144,6 +146,14 @@ final class ConsumerLoopTest {
                     public CompletableFuture<Lineage> markHistory() {
                         return CompletableFuture.completedFuture(history.markHistory());
                     }
+
+                    @Override
+                    public CompletableFuture<String> registerTopic(String topic, String value, boolean isForced) {
+                        return registrationFailures.isEmpty()
+                                ? history.registerSource(topic, value, isForced)
+                                : CompletableFuture.failedFuture(
+                                        new VelocityException(registrationFailures.removeFirst(), "refused"));
+                    }
                 },
                 new GroupProgress(trustsOffsets),
                 Duration.ZERO,
@@ -154,7 +164,7 @@ final class ConsumerLoopTest {
     void assignPartition() {
         setPartitionCount(1);
         consumer.subscribe(List.of(PARTITION.topic()), loop);
-        consumer.updateBeginningOffsets(Map.of(PARTITION, 0L));
+        consumer.updateBeginningOffsets(Map.of(PARTITION, earliestOffset));
         consumer.rebalance(List.of(PARTITION));
     }
 
@@ -218,7 +228,6 @@ final class ConsumerLoopTest {
 
     /** A new group, which starts at the earliest offset, gets the same answers from the brokers. */
     @Test
-    @ExpectedToFail(message = "the committed offset after a gap")
     void staysBeforeRecordsThatWereDeletedAfterTheGroupsOffsetsHadExpired() {
         commitRecord();
         consumer.rebalance(List.of());
@@ -229,7 +238,6 @@ final class ConsumerLoopTest {
     }
 
     @Test
-    @ExpectedToFail(message = "the position in the new topic")
     void staysBeforeDeletedRecordsOfATopicThatWasReplacedWhileStopped() {
         commitRecord();
         replaceTopicAndDeleteOffsets();
@@ -241,7 +249,6 @@ final class ConsumerLoopTest {
     }
 
     @Test
-    @ExpectedToFail(message = "the appends without the lost field")
     void detectsALostFieldAfterATopicWasReplacedWhileStopped() {
         loseRecordWithAddedField();
         replaceTopicAndDeleteOffsets();
@@ -252,7 +259,6 @@ final class ConsumerLoopTest {
     }
 
     @Test
-    @ExpectedToFail(message = "the dead letters for the added field")
     void checksAnAddedFieldAfterATopicWasReplacedWhileStopped() {
         acknowledgesDeadLetters = true;
         commitRecord();
@@ -265,6 +271,78 @@ final class ConsumerLoopTest {
         assertThat(producer.history())
                 .as("the dead letters for the added field")
                 .isEmpty();
+    }
+
+    @Test
+    void keepsRefusingALostFieldAfterTheTopicIsReplaced() {
+        loseRecordWithAddedField();
+        for (int run = 0; run < 2; run++) {
+            restartConnector(false, "");
+            assertThatThrownBy(() -> pollRecord(WITH_FEE.formatted(7))).hasMessageContaining("schema apply");
+            replaceTopicAndDeleteOffsets();
+        }
+    }
+
+    @Test
+    void startsAGroupWithoutOffsetsOnARestoredClusterOnlyIfOffsetsAreTrusted() {
+        history.forkHistory(0);
+        for (int run = 0; run < 2; run++) {
+            restartConnector(false, "");
+            assertThatThrownBy(loop::pollRecords)
+                    .hasMessageContainingAll("no offset in topic charges", "--trust-offsets");
+            assertThat(commits).isEmpty();
+        }
+        restartConnector(true, "");
+        replaceTopicAndDeleteOffsets();
+        restartConnector(false, "");
+        commitRecord();
+        assertThat(committedOffsets).containsEntry(PARTITION, 1L);
+    }
+
+    @Test
+    void stopsAfterExpiredOffsetsUntilTheGroupIsReset() {
+        commitRecord();
+        consumer.rebalance(List.of());
+        commits.clear();
+        earliestOffset = 5;
+        for (int run = 0; run < 2; run++) {
+            restartConnector(false, "");
+            assertThatThrownBy(loop::pollRecords).hasMessageContainingAll("have expired", "--topic charges:0");
+        }
+        commits.put(PARTITION, new OffsetAndMetadata(5));
+        restartConnector(false, "");
+        commitRecord();
+        assertThat(committedOffsets).containsEntry(PARTITION, 6L);
+    }
+
+    @Test
+    void startsANewGroupAgainIfItsFirstCommitWasLost() {
+        earliestOffset = 5;
+        restartConnector(false, "");
+        commits.clear();
+        restartConnector(false, "");
+        commitRecord();
+        assertThat(committedOffsets).containsEntry(PARTITION, 6L);
+    }
+
+    @Test
+    void keepsAPartitionPausedUntilTheGroupIsRegistered() {
+        registrationFailures.add(ErrorCode.NO_QUORUM);
+        loop.pollRecords();
+        assertThat(consumer.paused()).containsExactly(PARTITION);
+        assertThat(commits).isEmpty();
+        reassignPartition();
+        commitRecord();
+        assertThat(committedOffsets).containsEntry(PARTITION, 1L);
+    }
+
+    @Test
+    void resumesAtItsOffsetsIfTheClusterHasNoSpaceForARegistration() {
+        commitRecord();
+        registrationFailures.add(ErrorCode.NOT_FOUND);
+        restartConnector(false, "");
+        commitRecord();
+        assertThat(committedOffsets).containsEntry(PARTITION, 2L);
     }
 
     /** A transaction marker or an aborted record gives the same poll. */
@@ -341,6 +419,7 @@ final class ConsumerLoopTest {
     void startsAPartitionAtZeroIfItWasAddedAfterTheGroupBegan(int initialPartitionCount, long expectedOffset) {
         TopicPartition second = new TopicPartition(PARTITION.topic(), 1);
         setPartitionCount(initialPartitionCount);
+        consumer.updateBeginningOffsets(Map.of(second, 5L));
         commitRecord();
         consumer.rebalance(List.of());
         setPartitionCount(2);

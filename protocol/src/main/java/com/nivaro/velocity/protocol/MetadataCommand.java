@@ -28,6 +28,7 @@ public sealed interface MetadataCommand {
             case FinalizeUpgrade.CODE -> new FinalizeUpgrade(reader.readVarInt());
             case CancelMoves.CODE -> new CancelMoves();
             case RecordBackup.CODE -> new RecordBackup(LastBackup.read(reader));
+            case RegisterSource.CODE -> RegisterSource.readBody(reader);
             default -> throw new MalformedDataException("unknown metadata command %s".formatted(code));
         };
     }
@@ -111,6 +112,29 @@ public sealed interface MetadataCommand {
         @Override
         public void write(ByteWriter writer) {
             writer.writeByte(CODE).writeVarLong(level);
+        }
+    }
+
+    /**
+     * Stores {@code registration} unless its source has one.
+     *
+     * @param isForced whether to store it also if the cluster may have lost an earlier one
+     */
+    record RegisterSource(SourceRegistration registration, boolean isForced) implements MetadataCommand {
+        private static final int CODE = 40;
+
+        public static RegisterSource readBody(ByteReader reader) {
+            return new RegisterSource(SourceRegistration.read(reader), reader.readBoolean());
+        }
+
+        public void writeBody(ByteWriter writer) {
+            registration.write(writer);
+            writer.writeBoolean(isForced);
+        }
+
+        @Override
+        public void write(ByteWriter writer) {
+            writeBody(writer.writeByte(CODE));
         }
     }
 

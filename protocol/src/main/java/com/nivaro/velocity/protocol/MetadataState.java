@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param schemas every version of the schema, oldest first
  * @param lastBackup null before the first backup
  * @param formerAddresses those that a command has replaced, which no configuration file overrides the map with
+ * @param registrations stored only if there is one, which takes the second feature level
  */
 public record MetadataState(
         long version,
@@ -32,7 +33,8 @@ public record MetadataState(
         FeatureLevels featureLevels,
         @Nullable LastBackup lastBackup,
         List<NodeAddress> formerAddresses,
-        ServiceHistory serviceHistory) {
+        ServiceHistory serviceHistory,
+        List<SourceRegistration> registrations) {
     public static MetadataState createInitial(ClusterLayout layout, String schemaText) {
         int initialMembersChecksum = layout.getNodes().stream()
                 .map(node -> node.id() + ":" + node.zone())
@@ -48,7 +50,8 @@ public record MetadataState(
                 FeatureLevels.createFinalized(FeatureRange.CURRENT_BUILD.maxLevel()),
                 null,
                 List.of(),
-                ServiceHistory.INITIAL);
+                ServiceHistory.INITIAL,
+                List.of());
     }
 
     public static MetadataState read(ByteReader reader) {
@@ -62,7 +65,8 @@ public record MetadataState(
                 reader.hasRemaining() ? FeatureLevels.read(reader) : FeatureLevels.FIRST,
                 reader.hasRemaining() && reader.readBoolean() ? LastBackup.read(reader) : null,
                 reader.hasRemaining() ? reader.readList(NodeAddress::read) : List.of(),
-                reader.hasRemaining() ? ServiceHistory.read(reader) : ServiceHistory.INITIAL);
+                reader.hasRemaining() ? ServiceHistory.read(reader) : ServiceHistory.INITIAL,
+                reader.hasRemaining() ? reader.readList(SourceRegistration::read) : List.of());
         if (state.schemas.isEmpty()) {
             throw new MalformedDataException("the metadata has no schema");
         }
@@ -88,7 +92,10 @@ public record MetadataState(
             lastBackup.write(writer);
         }
         writer.writeList(formerAddresses, NodeAddress::write);
-        serviceHistory.write(writer);
+        serviceHistory.write(writer, registrations.isEmpty());
+        if (!registrations.isEmpty()) {
+            writer.writeList(registrations, SourceRegistration::write);
+        }
     }
 
     /** The encoding of release 0.1.0 ends before the compiled forms, so its clients can read this one. */
@@ -133,7 +140,8 @@ public record MetadataState(
                 featureLevels,
                 lastBackup,
                 formerAddresses,
-                serviceHistory);
+                serviceHistory,
+                registrations);
     }
 
     public MetadataState withInitialMembersChecksum(int checksum) {
@@ -147,7 +155,8 @@ public record MetadataState(
                 featureLevels,
                 lastBackup,
                 formerAddresses,
-                serviceHistory);
+                serviceHistory,
+                registrations);
     }
 
     public MetadataState withPlacement(ClusterLayout newLayout, List<PlannedMove> newPlan) {
@@ -161,7 +170,8 @@ public record MetadataState(
                 featureLevels,
                 lastBackup,
                 formerAddresses,
-                serviceHistory);
+                serviceHistory,
+                registrations);
     }
 
     public MetadataState withRemovedNodeIds(List<Integer> nodeIds) {
@@ -175,7 +185,8 @@ public record MetadataState(
                 featureLevels,
                 lastBackup,
                 formerAddresses,
-                serviceHistory);
+                serviceHistory,
+                registrations);
     }
 
     public MetadataState withSchemas(List<SchemaSource> newSchemas) {
@@ -189,7 +200,8 @@ public record MetadataState(
                 featureLevels,
                 lastBackup,
                 formerAddresses,
-                serviceHistory);
+                serviceHistory,
+                registrations);
     }
 
     public MetadataState withFeatureLevels(FeatureLevels levels) {
@@ -203,7 +215,8 @@ public record MetadataState(
                 levels,
                 lastBackup,
                 formerAddresses,
-                serviceHistory);
+                serviceHistory,
+                registrations);
     }
 
     public MetadataState withLastBackup(LastBackup backup) {
@@ -217,7 +230,8 @@ public record MetadataState(
                 featureLevels,
                 backup,
                 formerAddresses,
-                serviceHistory);
+                serviceHistory,
+                registrations);
     }
 
     public MetadataState withFormerAddresses(List<NodeAddress> addresses) {
@@ -231,7 +245,8 @@ public record MetadataState(
                 featureLevels,
                 lastBackup,
                 List.copyOf(addresses),
-                serviceHistory);
+                serviceHistory,
+                registrations);
     }
 
     public MetadataState withServiceHistory(ServiceHistory history) {
@@ -245,6 +260,22 @@ public record MetadataState(
                 featureLevels,
                 lastBackup,
                 formerAddresses,
-                history);
+                history,
+                registrations);
+    }
+
+    public MetadataState withRegistrations(List<SourceRegistration> newRegistrations) {
+        return new MetadataState(
+                version,
+                initialMembersChecksum,
+                layout,
+                plan,
+                removedNodeIds,
+                schemas,
+                featureLevels,
+                lastBackup,
+                formerAddresses,
+                serviceHistory,
+                List.copyOf(newRegistrations));
     }
 }

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  * @param metadataTimeline the {@linkplain Timelines timeline} in which the metadata group has committed this state
  * @param highestTimeline the highest in which any group has had an owner
  * @param unservedPartitions those that have had no owner since the cluster was restored from a backup
- * @param restoreOrigin stored only if it is not {@link RestoreOrigin#NONE}, which takes the second feature level
+ * @param restoreOrigin omitted at the end of a buffer if it is {@link RestoreOrigin#NONE}, as at the first feature level
  */
 public record ServiceHistory(
         long metadataTimeline, long highestTimeline, List<Integer> unservedPartitions, RestoreOrigin restoreOrigin) {
@@ -30,11 +30,11 @@ public record ServiceHistory(
                 reader.hasRemaining() ? RestoreOrigin.read(reader) : RestoreOrigin.NONE);
     }
 
-    void write(ByteWriter writer) {
+    void write(ByteWriter writer, boolean endsBuffer) {
         writer.writeVarLong(metadataTimeline)
                 .writeVarLong(highestTimeline)
                 .writeList(unservedPartitions, (partition, out) -> out.writeVarLong(partition));
-        if (!restoreOrigin.equals(RestoreOrigin.NONE)) {
+        if (!endsBuffer || !restoreOrigin.equals(RestoreOrigin.NONE)) {
             restoreOrigin.write(writer);
         }
     }

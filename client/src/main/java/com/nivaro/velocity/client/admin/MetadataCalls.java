@@ -8,6 +8,7 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.SourceRegistration;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
@@ -29,6 +30,24 @@ public final class MetadataCalls {
                         failure instanceof VelocityException refusal && refusal.getCode() == ErrorCode.NO_QUORUM
                                 ? describeMissingLeader(call, refusal)
                                 : failure));
+    }
+
+    /** Uses an existing frame type, which a node of 0.2.0 refuses like one at the first level, without disconnecting. */
+    public static CompletableFuture<String> registerSource(
+            Call call, String stream, String name, String value, boolean isForced) {
+        ByteWriter body = new ByteWriter();
+        int streamId = call.cluster().getStream(stream).getId();
+        new MetadataCommand.RegisterSource(new SourceRegistration(streamId, name, value), isForced).writeBody(body);
+        return call.submitWrite(
+                        FrameType.MARK_HISTORY,
+                        METADATA_PARTITION,
+                        body,
+                        (answer, partition, nodeId) ->
+                                SourceRegistration.read(answer).value())
+                .exceptionallyCompose(failure ->
+                        failure instanceof VelocityException refusal && refusal.getCode() == ErrorCode.INVALID_INPUT
+                                ? CompletableFuture.completedFuture(value)
+                                : CompletableFuture.failedFuture(failure));
     }
 
     private static VelocityException describeMissingLeader(Call call, VelocityException cause) {

@@ -63,7 +63,10 @@ record LossRecovery(long timeline, Observations observations) {
         long highestNumber =
                 Math.max(state.version(), schemas.get().resolveLatest(next).getRevision());
         long firstNumber = LossCounts.getFirstNumber(LossCounts.getLossCount(highestNumber) + 1);
-        return next.withVersion(firstNumber).withPlacement(state.layout().withVersion(firstNumber), state.plan());
+        // A connector takes its registration as proof that no schema version has been lost since.
+        return next.withVersion(firstNumber)
+                .withRegistrations(List.of())
+                .withPlacement(state.layout().withVersion(firstNumber), state.plan());
     }
 
     private boolean hasLostEntries(MetadataState state) {

@@ -33,6 +33,7 @@ final class MetadataCommands {
             case MetadataCommand.RecordBackup record ->
                 state.withLastBackup(
                         record.backup().mergeRecord(state.lastBackup(), observations.getWallClockMillis()));
+            case MetadataCommand.RegisterSource source -> SourceRegistry.registerSource(state, source);
             case MetadataCommand.RemoveNodes removal -> removeNodes(state, removal.nodeIds(), observations);
             case MetadataCommand.ApplySchema change -> schemas.get().addVersion(state, change);
         };

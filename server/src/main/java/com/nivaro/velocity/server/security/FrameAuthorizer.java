@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.security;
 
+import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
@@ -65,7 +66,11 @@ public final class FrameAuthorizer {
         int partition = reader.readVarInt();
         reader.readVarLong();
         try {
-            Access access = FrameAccess.getAccess(type);
+            // A mark in the metadata group registers a source of one stream.
+            boolean isMark = type == FrameType.MARK_HISTORY;
+            Access access = isMark && partition == ClusterLayout.METADATA_PARTITION
+                    ? Access.APPEND_TO_STREAM
+                    : FrameAccess.getAccess(type);
             if (access == Access.ADMINISTER_CLUSTER) {
                 security.requireAccess(caller, access, Principal.ALL_STREAMS, describeOperation(type));
                 security.recordAdminAction(caller, describeOperation(type), describeAction(type, partition, reader));
@@ -73,7 +78,7 @@ public final class FrameAuthorizer {
                     security.recordBackupCaller(BackupTicket.read(reader), caller);
                 }
             } else if (access.isGrantedBy(access.isPerStream() ? wildcardRoleMask : combinedRoleMask)) {
-                unconditionalFlags[code] = true;
+                unconditionalFlags[code] = !isMark;
             } else {
                 authorizeStream(type, access, reader);
             }

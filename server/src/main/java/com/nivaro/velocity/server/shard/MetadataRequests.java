@@ -4,6 +4,7 @@ import com.nivaro.velocity.engine.host.ClientSession;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.SourceRegistration;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -12,7 +13,9 @@ import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Responses;
 import com.nivaro.velocity.raft.RaftReplica;
 import com.nivaro.velocity.server.metadata.ClusterView;
+import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +51,15 @@ final class MetadataRequests {
         switch (type) {
             case READ_METADATA -> Responses.writeAnswer(session.beginResponse(), requestId, view::writeState);
             case METADATA_COMMAND ->
-                submitCommand(session, requestId, deadlineNanos, body.readBoolean(), MetadataCommand.read(body));
+                submitCommand(
+                        session,
+                        requestId,
+                        deadlineNanos,
+                        body.readBoolean(),
+                        MetadataCommand.read(body),
+                        MetadataState::write);
+            case MARK_HISTORY ->
+                registerSource(session, requestId, deadlineNanos, MetadataCommand.RegisterSource.readBody(body));
             case ACCEPT_DATA_LOSS -> {
                 pendingCount++;
                 metadata.runWithRaft(RaftReplica::acceptDataLoss);
@@ -82,18 +93,46 @@ final class MetadataRequests {
                 }));
     }
 
+    /** A registration never changes, so this node's copy answers a repetition without a commit. */
+    private void registerSource(
+            ClientSession session, long requestId, long deadlineNanos, MetadataCommand.RegisterSource command) {
+        SourceRegistration requested = command.registration();
+        SourceRegistration stored = requested.findMatch(view.getState().registrations());
+        if (stored != null) {
+            Responses.writeAnswer(session.beginResponse(), requestId, stored::write);
+        } else {
+            submitCommand(
+                    session,
+                    requestId,
+                    deadlineNanos,
+                    false,
+                    command,
+                    (state, answer) -> Objects.requireNonNull(requested.findMatch(state.registrations()))
+                            .write(answer));
+        }
+    }
+
     private void submitCommand(
-            ClientSession session, long requestId, long deadlineNanos, boolean isDryRun, MetadataCommand command) {
+            ClientSession session,
+            long requestId,
+            long deadlineNanos,
+            boolean isDryRun,
+            MetadataCommand command,
+            BiConsumer<MetadataState, ByteWriter> encoder) {
         pendingCount++;
         metadata.runWithService(service -> service.submitCommand(command, isDryRun, deadlineNanos)
-                .whenComplete((state, refusal) -> sendResult(session, requestId, state, refusal)));
+                .whenComplete((state, refusal) -> sendResult(session, requestId, state, refusal, encoder)));
     }
 
     private void sendResult(
-            ClientSession session, long requestId, @Nullable MetadataState state, @Nullable Throwable failure) {
+            ClientSession session,
+            long requestId,
+            @Nullable MetadataState state,
+            @Nullable Throwable failure,
+            BiConsumer<MetadataState, ByteWriter> encoder) {
         sendResponse(session, response -> {
             if (state != null) {
-                Responses.writeAnswer(response, requestId, state::write);
+                Responses.writeAnswer(response, requestId, answer -> encoder.accept(state, answer));
             } else if (failure instanceof VelocityException refusal) {
                 Responses.writeError(response, requestId, refusal.getCode(), String.valueOf(refusal.getMessage()));
             } else {

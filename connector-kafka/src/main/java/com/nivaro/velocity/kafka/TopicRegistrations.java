@@ -1,0 +1,55 @@
+package com.nivaro.velocity.kafka;
+
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+
+/** Keeps the {@link TopicStart} of each topic in the cluster. See journal/kafka-offsets-deleted-with-their-topic.md. */
+final class TopicRegistrations {
+    private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(5);
+
+    private final Destination destination;
+    private final ConnectorLog log;
+    private final Map<String, String> valuesByTopic = new HashMap<>();
+    private long nextRenewalNanos = System.nanoTime();
+
+    TopicRegistrations(Destination destination, ConnectorLog log) {
+        this.destination = destination;
+        this.log = log;
+    }
+
+    /**
+     * Returns the start that the group has registered earlier, or otherwise registers and returns {@code proposed}.
+     *
+     * @throws VelocityException with {@code NOT_FOUND} if an earlier start may be lost and {@code isForced} is false
+     */
+    TopicStart registerTopic(String topic, TopicStart proposed, boolean isForced) {
+        String value = proposed.formatText();
+        try {
+            value = destination.registerTopic(topic, value, isForced).join();
+        } catch (CompletionException failure) {
+            if (!(failure.getCause() instanceof VelocityException refusal)) {
+                throw failure;
+            }
+            if (!isForced || refusal.getCode() != ErrorCode.NOT_FOUND) {
+                throw refusal;
+            }
+            log.writeLine("the group is not registered for topic %s: %s".formatted(topic, refusal.getMessage()));
+        }
+        valuesByTopic.put(topic, value);
+        return TopicStart.parse(value);
+    }
+
+    /** Repeats the registrations without waiting, because the cluster lacks them after an upgrade or a data loss. */
+    void renewRegistrations() {
+        if (System.nanoTime() - nextRenewalNanos >= 0) {
+            nextRenewalNanos = System.nanoTime() + RENEWAL_INTERVAL.toNanos();
+            valuesByTopic.forEach((topic, value) -> {
+                var _ = destination.registerTopic(topic, value, true);
+            });
+        }
+    }
+}

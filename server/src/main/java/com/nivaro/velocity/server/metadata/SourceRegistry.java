@@ -1,0 +1,56 @@
+package com.nivaro.velocity.server.metadata;
+
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.MetadataCommand;
+import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.SourceRegistration;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Adds {@link SourceRegistration}s to the metadata. None is evicted, so a source without one is new unless the command is
+ * refused with {@code NOT_FOUND}. See {@code journal/kafka-offsets-deleted-with-their-topic.md}.
+ */
+final class SourceRegistry {
+    private static final int MAX_STREAM_BYTES = 128 << 10;
+    private static final int MAX_TOTAL_BYTES = 512 << 10;
+
+    private SourceRegistry() {}
+
+    static MetadataState registerSource(MetadataState state, MetadataCommand.RegisterSource command) {
+        if (state.featureLevels().activeLevel() < FeatureRange.SECOND_LEVEL) {
+            throw new VelocityException(
+                    ErrorCode.INVALID_INPUT, "a registration needs feature level " + FeatureRange.SECOND_LEVEL);
+        }
+        List<SourceRegistration> stored = state.registrations();
+        SourceRegistration added = command.registration();
+        if (added.findMatch(stored) != null) {
+            return state;
+        }
+        // The limits exclude the added registration, so that a source that was refused once is never taken for new.
+        if (countBytes(stored.stream()) >= MAX_TOTAL_BYTES
+                || countBytes(stored.stream().filter(each -> each.streamId() == added.streamId()))
+                        >= MAX_STREAM_BYTES) {
+            throw new VelocityException(
+                    ErrorCode.NOT_FOUND,
+                    "the cluster's registrations have reached the limit of %s bytes for a stream or %s in total"
+                            .formatted(MAX_STREAM_BYTES, MAX_TOTAL_BYTES));
+        }
+        if (!command.isForced()
+                && (state.serviceHistory().restoreOrigin().lostSinceMillis() != 0 || state.getLossCount() > 0)) {
+            throw new VelocityException(
+                    ErrorCode.NOT_FOUND, "a restore or an accepted data loss has erased the cluster's registrations");
+        }
+        return state.withRegistrations(
+                Stream.concat(stored.stream(), Stream.of(added)).toList());
+    }
+
+    private static int countBytes(Stream<SourceRegistration> registrations) {
+        ByteWriter writer = new ByteWriter();
+        registrations.forEach(registration -> registration.write(writer));
+        return writer.getSize();
+    }
+}
