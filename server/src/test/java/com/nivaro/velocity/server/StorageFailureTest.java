@@ -97,6 +97,8 @@ final class StorageFailureTest {
                 }
 
                 waitUntil("no replica reports damage", () -> countDamagedReplicas(client) == 0);
+                // The last replica can begin its repair before it reads its manifest again.
+                waitUntil("the cluster is healthy", () -> client.getStatus().isHealthy());
                 client.checkpoint();
             }
         }
