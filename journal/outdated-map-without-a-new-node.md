@@ -14,6 +14,16 @@ same incarnation is adopted like one from a link. It uses the request of an empt
 
 **Cost.** One thread, and two connection attempts per second for each such node. The start does not wait for it.
 
-**Elsewhere.** An empty node already asks every configured node. A node that neither the map nor `nodes` lists is still refused: there is no address against which to check its certificate.
+**Elsewhere.** An empty node already asks every configured node.
 
-**Open.** `OutdatedMapTest.keepsTheWritesOfALaterMemberThatIsNotConfigured` is expected to fail: after `accept-data-loss`, acknowledged events are missing although node 6 runs and has them.
+## A later member that `nodes` does not list
+
+**Symptom.** The same loss, if the operator has not edited `nodes`. Node 6 connected to both nodes, and was refused as unknown.
+
+**Fix.** A peer's `HELLO` now ends with its address and an HMAC of it under the cluster secret. If the sender is of the same incarnation, and neither a member nor removed, `MetadataDiscovery` also
+fetches the map from that address, and checks the certificate against it. That gives nobody new authority: the secret already yields a credential that can add nodes.
+A node also refuses `accept-data-loss` for 3 s after it has refused such a link. That covers the time until the links are open, an address that cannot be reached, and a sender that runs 0.2.0 and names none.
+
+**Tests.** `OutdatedMapTest.keepsTheWritesOfALaterMemberThatIsNotConfigured` failed before. `NodeHelloTest` covers a wrong tag and the refusal. On real processes, 40 of 40 charges were kept.
+
+**Cost.** A longer `HELLO`, whose end 0.2.0 ignores. It is sent at every feature level, because the receiver's level is as old as its map. A node that runs with a map which an earlier loss has given up must be stopped before the next `accept-data-loss`.

@@ -32,6 +32,11 @@ abstract class ShardRaftHost implements RaftHost {
     }
 
     @Override
+    public boolean hasRecentInput(int nodeId) {
+        return context.host().hasRecentInput(nodeId);
+    }
+
+    @Override
     public boolean isReachable(int nodeId) {
         return context.host().isReachable(nodeId);
     }

@@ -30,6 +30,7 @@ public final class TestNode implements RaftHost, LogStorage {
     int stallPercent;
     int syncDelayMillis;
     public IntPredicate isPeerReachable = _ -> true;
+    IntPredicate hasPeerInput = _ -> false;
     long failbackOffsetNanos;
     public boolean isMarkedVerified;
     public boolean hasDamagedCheckpoint;
@@ -153,6 +154,11 @@ public final class TestNode implements RaftHost, LogStorage {
     @Override
     public boolean isReachable(int nodeId) {
         return isPeerReachable.test(nodeId);
+    }
+
+    @Override
+    public boolean hasRecentInput(int nodeId) {
+        return hasPeerInput.test(nodeId);
     }
 
     @Override

@@ -12,10 +12,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
- * Fetches newer metadata from the configured nodes that the map has never listed. There are no links to them, although
- * they can be the only current members that run. See {@code journal/outdated-map-without-a-new-node.md}.
+ * Fetches newer metadata from the configured or connecting nodes that the map has never listed. There are no links to
+ * them, although they can be the only current members that run. See {@code journal/outdated-map-without-a-new-node.md}.
  */
 final class MetadataDiscovery implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
@@ -46,7 +47,9 @@ final class MetadataDiscovery implements AutoCloseable {
 
     private void fetchNewerStates() {
         MetadataState current = context.view().getState();
-        List<NodeAddress> unknownNodes = context.config().layout().getNodes().stream()
+        List<NodeAddress> unknownNodes = Stream.concat(
+                        context.config().layout().getNodes().stream(),
+                        context.hello().getUnlistedPeers().listAddresses().stream())
                 .filter(node -> current.layout().findNode(node.id()) == null
                         && !current.removedNodeIds().contains(node.id()))
                 .toList();

@@ -2,7 +2,6 @@ package com.nivaro.velocity.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
@@ -49,7 +48,6 @@ final class OutdatedMapTest {
     }
 
     @Test
-    @ExpectedToFail(message = "the cards with an acknowledged charge")
     void keepsTheWritesOfALaterMemberThatIsNotConfigured() throws IOException, InterruptedException {
         try (InProcessCluster cluster = new InProcessCluster(directory, "")) {
             writeAfterCopiesAndStopCopiedNodes(cluster);

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -77,8 +78,18 @@ class RemovedNodeTest {
 
     /** The members are stopped, so that none can refuse a link, as for a node that is cut off. */
     @Test
-    @ExpectedToFail(message = "the refusal of a revoked credential")
     void refusesARevokedCredentialWhileNoMemberAnswers(@TempDir Path directory) throws IOException {
+        assertRevokedCredentialIsRefused(directory, /* holdsReplicas= */ false);
+    }
+
+    /** Such a node has the same state and input as a member whose zone is cut off, which must answer. */
+    @Test
+    @ExpectedToFail(message = "the refusal of a revoked credential")
+    void refusesARevokedCredentialAfterMissingItsDrain(@TempDir Path directory) throws IOException {
+        assertRevokedCredentialIsRefused(directory, /* holdsReplicas= */ true);
+    }
+
+    private static void assertRevokedCredentialIsRefused(Path directory, boolean holdsReplicas) throws IOException {
         Credential credential = Credential.generate();
         Path credentialsFile = Files.writeString(
                 directory.resolve("member-credentials"),
@@ -96,18 +107,34 @@ class RemovedNodeTest {
                     builder.servers("127.0.0.1:" + cluster.getPort(1)).connect()) {
                 client.submitMetadataCommand(new MetadataCommand.Rebalance(List.of(node), List.of(NODE_ID)), false);
                 cluster.startNode(NODE_ID);
+                builder.servers("127.0.0.1:" + node.port()).connect().close();
+                if (holdsReplicas) {
+                    completeMoves(client, new MetadataCommand.Rebalance(List.of(node), List.of()));
+                }
                 cluster.stopNode(NODE_ID);
+                if (holdsReplicas) {
+                    completeMoves(client, new MetadataCommand.Rebalance(List.of(), List.of(NODE_ID)));
+                }
                 client.submitMetadataCommand(new MetadataCommand.RemoveNodes(List.of(NODE_ID)), false);
             }
             Files.writeString(credentialsFile, "");
             cluster.stopAllNodes();
 
             cluster.startNode(NODE_ID);
-            builder.servers("127.0.0.1:" + node.port());
-            assertThat(catchThrowable(() -> builder.connect().close()))
-                    .as("the refusal of a revoked credential")
-                    .isInstanceOf(VelocityException.class);
+            // The client repeats a refused connection until its timeout.
+            builder.timeout(Duration.ofSeconds(1));
+            AtomicReference<Throwable> failure = new AtomicReference<>();
+            waitUntil("the node answers", () -> {
+                failure.set(catchThrowable(() -> builder.connect().close()));
+                return failure.get() == null || failure.get().toString().contains("its credentials may be outdated");
+            });
+            assertThat(failure.get()).as("the refusal of a revoked credential").isInstanceOf(VelocityException.class);
         }
+    }
+
+    private static void completeMoves(VelocityClient client, MetadataCommand command) {
+        client.submitMetadataCommand(command, false);
+        waitUntil("the moves are complete", () -> client.getMetadata().countRemainingMoves() == 0);
     }
 
     private static HttpResponse<String> sendRequest(HttpClient http, int port, String path) {

@@ -37,6 +37,14 @@ public interface ShardHost {
         return true;
     }
 
+    /** Returns whether {@code nodeId} is known to be running, although its messages may be far behind. */
+    default boolean hasRecentInput(int nodeId) {
+        return false;
+    }
+
+    /** Throws {@code VelocityException} if a running node of this cluster may be missing from the map. */
+    default void requireNoUnlistedPeer() {}
+
     /** Returns whether {@code Shard#isCatchingUp} was recently true for any shard of this node. */
     boolean isNodeCatchingUp();
 

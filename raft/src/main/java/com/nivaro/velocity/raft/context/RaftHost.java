@@ -17,6 +17,11 @@ public interface RaftHost {
         return true;
     }
 
+    /** Returns whether {@code nodeId} is known to be running, although its messages may be far behind. */
+    default boolean hasRecentInput(int nodeId) {
+        return false;
+    }
+
     /** Returns the number of partitions from which the owner needs input, and of which this node reaches no current replica. */
     default int getUnreachableSourceCount() {
         return 0;

@@ -26,6 +26,11 @@ public final class ConfigurationHistory {
         return latest;
     }
 
+    /** Returns whether the log names no configuration, although a change had completed when it was opened. */
+    public boolean lacksCompletedChange() {
+        return latest.equals(defaultConfiguration) && latest.getVersion() > 0;
+    }
+
     public long getLatestIndex() {
         return latestIndex;
     }

@@ -10,9 +10,12 @@ import com.nivaro.velocity.raft.log.RaftLog;
 import com.nivaro.velocity.raft.message.Message.VerifyRequest;
 import com.nivaro.velocity.raft.message.Message.VerifyResponse;
 import com.nivaro.velocity.raft.quorum.Membership;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +39,9 @@ public final class Verification {
     private final RaftLog log;
     private final GenerationExchange generations;
     private final Map<Integer, Peer> peers = new TreeMap<>();
+
+    /** The holders that have not answered, although they have been running since data loss was last accepted. */
+    private final Set<Integer> awaitedHolderIds = new TreeSet<>();
 
     /** A peer that has been silent for this long is not copied from and, if data loss is accepted then, not awaited. */
     private final long answerTimeoutNanos;
@@ -66,6 +72,7 @@ public final class Verification {
         context.nonce = context.random.nextLong();
         context.storage.setVerified(false);
         peers.clear();
+        awaitedHolderIds.clear();
         learnerTarget = null;
         fenceEpoch = 0;
         proofStartNanos = context.activeNanos;
@@ -106,6 +113,7 @@ public final class Verification {
                         && kept.hasFlag(VerifyResponse.SUSPECT)
                         && !response.hasFlag(VerifyResponse.SUSPECT))
                 || (isEvidence(response) && kept.required().isAfter(response.required()));
+        awaitedHolderIds.remove(peerId);
         peers.put(peerId, new Peer(isReplaced ? response : kept, response.last(), context.activeNanos));
     }
 
@@ -140,11 +148,12 @@ public final class Verification {
                 required);
     }
 
-    /** Proceeds with the peers that are answering, even if acknowledged entries may be missing from all of them. */
+    /** Proceeds with the peers that are running, even if acknowledged entries may be missing from all of them. */
     public void acceptDataLoss() {
         isDataLossAccepted |= !context.isVerified && !context.isMarkerUnconfirmed;
         if (isDataLossAccepted) {
-            peers.values().removeIf(peer -> !isAnswering(peer));
+            peers.keySet().removeIf(this::isSilent);
+            awaitedHolderIds.clear();
         }
     }
 
@@ -182,9 +191,13 @@ public final class Verification {
         }
         if (isDataLossAccepted) {
             // Only the operator gives up a log that has been reported and not yet copied.
-            peers.values()
-                    .removeIf(
-                            peer -> !isAnswering(peer) && !peer.latestPosition().isAfter(log.getDurablePosition()));
+            peers.entrySet()
+                    .removeIf(entry -> isSilent(entry.getKey())
+                            && !entry.getValue().latestPosition().isAfter(log.getDurablePosition()));
+            awaitedHolderIds.retainAll(context.getMembership().holderIds());
+            listSlowHolders().stream()
+                    .filter(nodeId -> !peers.containsKey(nodeId))
+                    .forEach(awaitedHolderIds::add);
         }
         if (learnerTarget != null && !learnerTarget.isAfter(log.getDurablePosition())) {
             completeProof(context.getEpoch());
@@ -225,6 +238,10 @@ public final class Verification {
                     : "new replica: catching up with the log of node %s".formatted(context.getOwnerNodeId());
         }
         int sourceId = findCopySource();
+        if (sourceId == NO_NODE && !listSlowHolders().isEmpty()) {
+            return "waiting for nodes %s, which are running but have not answered; check their disks and links"
+                    .formatted(listSlowHolders());
+        }
         List<Integer> longerLogIds = peers.entrySet().stream()
                 .filter(entry -> entry.getValue().latestPosition().isAfter(log.getLastPosition()))
                 .map(Map.Entry::getKey)
@@ -233,8 +250,8 @@ public final class Verification {
                 && (isSuperseded()
                         || isBehind(log.getLastPosition())
                         || (isDataLossAccepted && !longerLogIds.isEmpty()));
-        List<Integer> silentIds = Stream.concat(
-                        context.getConfiguration().getVoterIds().stream(), longerLogIds.stream())
+        List<Integer> silentIds = Stream.of(context.getConfiguration().getVoterIds(), longerLogIds, awaitedHolderIds)
+                .flatMap(Collection::stream)
                 .distinct()
                 .filter(nodeId -> nodeId != context.nodeId
                         && (!peers.containsKey(nodeId)
@@ -247,7 +264,11 @@ public final class Verification {
                             + "which may lose acknowledged writes")
                     .formatted(silentIds, COMMAND);
         }
-        boolean isComparing = listVoterAnswers().stream().anyMatch(answer -> answer.hasFlag(VerifyResponse.UNCOMPARED));
+        // A voter whose log precedes a completed change would wait forever to compare with a deleted replica.
+        boolean lacksCompletedChange =
+                sourceId == NO_NODE && (isSuperseded() || log.configurations.lacksCompletedChange());
+        boolean isComparing = !lacksCompletedChange
+                && listVoterAnswers().stream().anyMatch(answer -> answer.hasFlag(VerifyResponse.UNCOMPARED));
         if (!isDataLossAccepted && !isComparing && (lacksEvidence() || lacksSource)) {
             return ("a majority of replicas have empty or damaged disks, or unverifiable ones, so acknowledged writes may be lost; "
                             + "run %s on this node to continue from the best remaining log")
@@ -260,7 +281,7 @@ public final class Verification {
 
     private String describeDetachedLog() {
         List<Integer> silentIds = context.listPeerIds().stream()
-                .filter(peerId -> !peers.containsKey(peerId) || !isAnswering(peers.get(peerId)))
+                .filter(peerId -> !isAnswering(peerId))
                 .toList();
         String advice = silentIds.isEmpty()
                 ? ", and no peer has all of the log that follows it; repair its manifest"
@@ -343,9 +364,27 @@ public final class Verification {
         return peer.answerNanos() >= context.activeNanos - answerTimeoutNanos;
     }
 
+    private boolean isAnswering(int peerId) {
+        Peer peer = peers.get(peerId);
+        return peer != null && isAnswering(peer);
+    }
+
+    private boolean isSilent(int peerId) {
+        return !isAnswering(peerId) && !listSlowHolders().contains(peerId);
+    }
+
+    /** Returns the running holders whose answers are late, as behind a saturated link or a slow fsync. */
+    private List<Integer> listSlowHolders() {
+        return context.getMembership().holderIds().stream()
+                .filter(nodeId ->
+                        nodeId != context.nodeId && !isAnswering(nodeId) && context.host.hasRecentInput(nodeId))
+                .toList();
+    }
+
     private boolean hasEnoughAnswers() {
-        return listSilentVoters().isEmpty()
-                || (isDataLossAccepted && context.activeNanos - proofStartNanos >= answerTimeoutNanos);
+        return awaitedHolderIds.isEmpty()
+                && (listSilentVoters().isEmpty()
+                        || (isDataLossAccepted && context.activeNanos - proofStartNanos >= answerTimeoutNanos));
     }
 
     private List<Integer> listSilentVoters() {

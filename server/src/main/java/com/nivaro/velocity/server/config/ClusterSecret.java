@@ -1,6 +1,7 @@
 package com.nivaro.velocity.server.config;
 
 import com.nivaro.velocity.client.Credential;
+import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.codec.LittleEndian;
 import com.nivaro.velocity.protocol.hashing.HashAlgorithm;
 import com.nivaro.velocity.protocol.hashing.HashKey;
@@ -29,6 +30,12 @@ public final class ClusterSecret {
     /** Returns the credential that every node accepts from the clients inside the nodes. */
     public Credential deriveNodeCredential() {
         return Credential.fromBytes(deriveBytes("node credential"));
+    }
+
+    /** Returns the value with which {@code node} proves its address to a node whose map lacks it. */
+    public long deriveAddressTag(NodeAddress node) {
+        return LittleEndian.getLong(
+                deriveBytes("address of node %s %s:%s".formatted(node.id(), node.host(), node.port())), 0);
     }
 
     /** Returns the value that is printed with each hash of a stream. */

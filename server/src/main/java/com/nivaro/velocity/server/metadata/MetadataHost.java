@@ -21,6 +21,11 @@ public interface MetadataHost {
 
     boolean isWritable(int nodeId);
 
+    /** Returns whether {@code nodeId} is known to be running, although its messages may be far behind. */
+    default boolean hasRecentInput(int nodeId) {
+        return false;
+    }
+
     /** Replaces this node's copy durably. */
     void storeSnapshot(MetadataSnapshot snapshot, Runnable callback);
 

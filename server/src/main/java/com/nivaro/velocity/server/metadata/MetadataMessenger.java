@@ -52,6 +52,10 @@ final class MetadataMessenger {
         host.getPeerBuffer(nodeId).endLengthPrefix(openPrefixOffset);
     }
 
+    boolean hasRecentInput(int nodeId) {
+        return host.hasRecentInput(nodeId);
+    }
+
     boolean isWritable(int nodeId) {
         return host.isWritable(nodeId);
     }

@@ -117,6 +117,11 @@ final class MetadataReplica implements RaftHost {
     }
 
     @Override
+    public boolean hasRecentInput(int nodeId) {
+        return messenger.hasRecentInput(nodeId);
+    }
+
+    @Override
     public boolean isReachable(int nodeId) {
         return observations.isLive(nodeId);
     }

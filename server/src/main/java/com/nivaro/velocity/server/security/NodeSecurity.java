@@ -39,6 +39,8 @@ public final class NodeSecurity implements AutoCloseable {
     /** The nodes, possibly including this one, whose maps say that this node has been removed. */
     private final Set<Integer> removalReporterIds = ConcurrentHashMap.newKeySet();
 
+    private volatile boolean isMembershipUnconfirmed;
+
     private final BackupCallers backupCallers = new BackupCallers();
 
     /** Throws {@link IOException} if the audit log is unwritable, and {@code ConfigException} for invalid credentials. */
@@ -88,6 +90,11 @@ public final class NodeSecurity implements AutoCloseable {
             String revokedName = credentials == null ? null : credentials.findName(hash);
             throw recordAuthenticationFailure(revokedName, address, operation, message);
         }
+        if (mayBeRevoked(principal)) {
+            throw new VelocityException(
+                    ErrorCode.NO_QUORUM,
+                    "this node has no replica and reaches no node that has one, so its credentials may be outdated; use another node");
+        }
         return new Caller(principal, hash, address);
     }
 
@@ -114,6 +121,11 @@ public final class NodeSecurity implements AutoCloseable {
         } else {
             removalReporterIds.add(reporterNodeId);
         }
+    }
+
+    /** While {@code isUnconfirmed}, this node may have missed its removal, and accepts no credential of its file. */
+    public void setMembershipUnconfirmed(boolean isUnconfirmed) {
+        isMembershipUnconfirmed = isUnconfirmed;
     }
 
     /**
@@ -158,7 +170,9 @@ public final class NodeSecurity implements AutoCloseable {
 
     /** Returns false once the credential of {@code caller} or this node has been removed, or the roles have changed. */
     public boolean isCurrent(Caller caller) {
-        return removalReporterIds.isEmpty() && caller.principal().equals(findPrincipal(caller.credentialHash()));
+        return removalReporterIds.isEmpty()
+                && !mayBeRevoked(caller.principal())
+                && caller.principal().equals(findPrincipal(caller.credentialHash()));
     }
 
     /** Throws {@link ErrorCode#FORBIDDEN} unless {@code caller} has {@code access} to {@code stream}. */
@@ -188,6 +202,10 @@ public final class NodeSecurity implements AutoCloseable {
     public void close() {
         scheduler.close();
         audit.flushRecords();
+    }
+
+    private boolean mayBeRevoked(Principal principal) {
+        return isMembershipUnconfirmed && credentials != null && !principal.equals(Principal.NODE);
     }
 
     /** Returns the exception for the caller. */

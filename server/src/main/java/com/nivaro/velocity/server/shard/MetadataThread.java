@@ -106,6 +106,7 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
                 () -> FatalErrors.computeOrHalt(this::runIteration));
         log = wal.openShard(this::executeTask, () -> executeTask(() -> {}));
         links = new PeerLinks(SHARD_INDEX, context, loop, this::reportDisconnection);
+        context.security().setMembershipUnconfirmed(!links.reachesReplica());
         if (context.getLayout().hasReplica(METADATA_PARTITION, context.config().nodeId())) {
             recoveredLog = wal.takeRecoveredLog(METADATA_PARTITION);
         }
@@ -177,6 +178,11 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
     @Override
     public boolean isWritable(int nodeId) {
         return links.isWritable(nodeId);
+    }
+
+    @Override
+    public boolean hasRecentInput(int nodeId) {
+        return context.peerMonitor().getDetector(nodeId).hasRecentBytes();
     }
 
     @Override
@@ -324,6 +330,11 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
             Sockets.sendBuffer(channel, NodeHello.createAcceptance());
             return new FrameHandler(channel, frames, MAX_FRAME_BYTES) {
                 @Override
+                protected void onInput() {
+                    context.peerMonitor().getDetector(nodeId).recordBytes();
+                }
+
+                @Override
                 public void receiveFrame(ByteReader frame) {
                     getService().receiveFrame(nodeId, frame, MonotonicClock.nanoTime());
                 }
@@ -343,6 +354,7 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
         long deadlineNanos = service.poll(nowNanos);
         deadlineNanos = Math.min(deadlineNanos, reads.completeReads(nowNanos));
         log.submitBatch();
+        context.security().setMembershipUnconfirmed(!links.reachesReplica());
         serviceCounters = service.getCounters();
         replicaStatuses = raft == null ? List.of() : List.of(describeReplica(raft, nowNanos));
         return Math.min(deadlineNanos, links.flushLinks(nowNanos));

@@ -271,6 +271,16 @@ public final class ShardThread implements ShardHost {
     }
 
     @Override
+    public boolean hasRecentInput(int nodeId) {
+        return context.peerMonitor().getDetector(nodeId).hasRecentBytes();
+    }
+
+    @Override
+    public void requireNoUnlistedPeer() {
+        context.hello().getUnlistedPeers().requireNone();
+    }
+
+    @Override
     public boolean isReachable(int nodeId) {
         return context.peerMonitor().isReachable(nodeId);
     }

@@ -141,6 +141,12 @@ final class SimulatedShard implements ShardHost, ClientSession {
     }
 
     @Override
+    public boolean hasRecentInput(int nodeId) {
+        return cluster.getNetwork().isConnected(node.getId(), nodeId)
+                && cluster.getNode(nodeId).isRunning();
+    }
+
+    @Override
     public boolean isReachable(int nodeId) {
         return cluster.getNetwork().isReachable(node.getId(), nodeId);
     }

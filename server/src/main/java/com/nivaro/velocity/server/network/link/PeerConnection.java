@@ -21,6 +21,11 @@ public final class PeerConnection extends FrameHandler {
     }
 
     @Override
+    protected void onInput() {
+        detector.recordBytes();
+    }
+
+    @Override
     public void receiveFrame(ByteReader frame) {
         detector.recordInput();
         shard.receivePeerFrame(frame);

@@ -195,12 +195,10 @@ final class PeerLink {
         connected.pipeline().addLast(new AnswerHandler(connected));
         deadlineNanos = MonotonicClock.nanoTime() + HANDSHAKE_TIMEOUT_NANOS;
         Sockets.sendBuffer(
-                connected,
-                context.hello()
-                        .createFrame(
-                                new Hello(Hello.Role.PEER, shardIndex),
-                                nodeId,
-                                hello -> context.peerMonitor().getProcesses().writeProcessIds(hello, nodeId)));
+                connected, context.hello().createFrame(new Hello(Hello.Role.PEER, shardIndex), nodeId, hello -> {
+                    context.peerMonitor().getProcesses().writeProcessIds(hello, nodeId);
+                    context.hello().getUnlistedPeers().writeOwnAddress(hello);
+                }));
     }
 
     /** Reads the answer to HELLO, the only frame that flows in this direction. */

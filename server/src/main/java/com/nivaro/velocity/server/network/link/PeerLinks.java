@@ -24,6 +24,9 @@ public final class PeerLinks {
     /** By link: whether its node and this one hold replicas of the same partition. */
     private boolean[] sharesPartition = {};
 
+    /** The nodes, possibly including this one, that hold a replica of any group. */
+    private int[] holderIds = {};
+
     public PeerLinks(int shardIndex, NetworkContext context, PacedEventLoop loop, IntConsumer disconnectionListener) {
         this.shardIndex = shardIndex;
         this.context = context;
@@ -46,6 +49,12 @@ public final class PeerLinks {
         }
         links = Arrays.stream(newIds).mapToObj(this::findOrCreateLink).toArray(PeerLink[]::new);
         nodeIds = newIds;
+        holderIds = layout.streamGroups()
+                .mapToObj(layout::getHolders)
+                .flatMap(List::stream)
+                .mapToInt(NodeAddress::id)
+                .distinct()
+                .toArray();
         sharesPartition = new boolean[links.length];
         IntStream.range(0, layout.getPartitionCount())
                 .filter(partition -> layout.hasReplica(partition, ownId))
@@ -65,6 +74,12 @@ public final class PeerLinks {
     public boolean isWritable(int nodeId) {
         PeerLink link = findLink(nodeId);
         return link != null && link.isWritable();
+    }
+
+    /** Returns whether this node holds a replica, or a node that holds one has accepted a link that is still open. */
+    public boolean reachesReplica() {
+        return Arrays.stream(holderIds)
+                .anyMatch(nodeId -> nodeId == context.config().nodeId() || isWritable(nodeId));
     }
 
     /** Sends or drops every buffer, and returns the next deadline. */

@@ -26,7 +26,12 @@ public final class FailureDetector {
     /** The remembered silence shrinks by 1/e in this time. */
     private static final double DECAY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+    /** Covers the gaps in which a saturated link's connections time out and are opened again. */
+    private static final long RECENT_BYTES_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private volatile boolean hasInput;
+    private volatile boolean hasBytes;
+    private volatile long byteSilenceNanos = RECENT_BYTES_NANOS;
     private volatile boolean isReachable;
     private volatile boolean isConnected;
     private long silenceNanos;
@@ -51,12 +56,31 @@ public final class FailureDetector {
         return isConnected;
     }
 
+    /** Records a handshake or any part of a frame. Thread-safe. */
+    public void recordBytes() {
+        if (!hasBytes) {
+            hasBytes = true;
+        }
+    }
+
+    /** Thread-safe. */
+    public boolean hasRecentBytes() {
+        return hasBytes || byteSilenceNanos < RECENT_BYTES_NANOS;
+    }
+
     long getSilenceNanos() {
         return silenceNanos;
     }
 
     /** Advances the time, and returns true once per silence, when it reaches the timeout. */
     boolean advanceTime(long elapsedNanos) {
+        long nextByteSilenceNanos = byteSilenceNanos + elapsedNanos;
+        if (hasBytes) {
+            byteSilenceNanos = 0;
+            hasBytes = false;
+        } else {
+            byteSilenceNanos = nextByteSilenceNanos;
+        }
         rememberedNanos -= rememberedNanos * (double) elapsedNanos / DECAY_NANOS;
         reachableNanos = isReachable ? reachableNanos + elapsedNanos : 0;
         boolean isSettled = reachableNanos >= SETTLING_NANOS;

@@ -26,6 +26,7 @@ public final class NodeHello {
     private final NodeConfig config;
     private final byte[] fingerprint;
     private final ClusterView view;
+    private final UnlistedPeers unlistedPeers;
 
     /** For a node that has no metadata yet. */
     public NodeHello(NodeConfig config, byte[] fingerprint) {
@@ -36,6 +37,11 @@ public final class NodeHello {
         this.view = view;
         this.config = config;
         this.fingerprint = fingerprint;
+        unlistedPeers = new UnlistedPeers(config);
+    }
+
+    public UnlistedPeers getUnlistedPeers() {
+        return unlistedPeers;
     }
 
     public ByteWriter createFrame(Hello hello, int targetNodeId) {
@@ -116,9 +122,13 @@ public final class NodeHello {
     public int verifySender(Hello.Role role, ByteReader frame) {
         int senderId = verifyCluster(frame);
         if (view.getLayout().findNode(senderId) == null) {
+            boolean isRemoved = view.getState().removedNodeIds().contains(senderId);
+            if (role == Hello.Role.PEER && !isRemoved) {
+                recordUnlistedPeer(senderId, frame);
+            }
             throw new VelocityException(
                     ErrorCode.NOT_FOUND,
-                    view.getState().removedNodeIds().contains(senderId)
+                    isRemoved
                             ? describeRemoval(senderId)
                             : "node %s is not in the cluster; add it with `velocity node add`".formatted(senderId));
         }
@@ -137,6 +147,15 @@ public final class NodeHello {
             requireSupport(config.nodeId(), config.environment().supportedLevels(), senderLevels);
         }
         return senderId;
+    }
+
+    private void recordUnlistedPeer(int senderId, ByteReader frame) {
+        if (acceptsChecksum(Hello.Role.PEER, frame.readInt())) {
+            FeatureRange.read(frame);
+            FeatureLevels.read(frame);
+            PeerProcesses.skipProcessIds(frame);
+            unlistedPeers.recordRefusal(senderId, frame);
+        }
     }
 
     /** The other node's {@code levels} may be outdated, so levels below {@code range} are no reason to refuse it. */

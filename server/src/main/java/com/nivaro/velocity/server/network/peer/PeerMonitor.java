@@ -65,6 +65,7 @@ public final class PeerMonitor {
     public void admitConnection(int nodeId, ByteReader hello, Channel channel) {
         try {
             processes.admitConnection(nodeId, hello, channel);
+            getDetector(nodeId).recordBytes();
         } catch (VelocityException refusal) {
             refusals.recordRefusal(SecurityProblems.DUPLICATE_NODE_ID, nodeId);
             throw refusal;

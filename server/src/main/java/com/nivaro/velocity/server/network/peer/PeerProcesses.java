@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 
 /**
- * Admits the connections of one process per node id. A peer's HELLO ends with a random id of its process, and with the id
+ * Admits the connections of one process per node id. A peer's HELLO has a random id of its process, and with the id
  * of the receiver's process if it knows that. Only the process at the node's address receives this node's HELLO, so
  * knowing the id proves that the sender is that process. Thread-safe.
  */
@@ -47,13 +47,18 @@ public final class PeerProcesses {
         this.isReachable = isReachable;
     }
 
-    /** Writes the end of the HELLO for {@code targetNodeId}. */
+    /** Writes the process ids of the HELLO for {@code targetNodeId}. */
     public synchronized void writeProcessIds(ByteWriter hello, int targetNodeId) {
         AdmittedProcess target = processesByNodeId.get(targetNodeId);
         hello.writeLong(ownProcessId).writeLong(target == null ? UNKNOWN_PROCESS_ID : target.id);
     }
 
-    /** Reads the end of a HELLO, and throws {@link VelocityException} if another live process is {@code nodeId}. */
+    static void skipProcessIds(ByteReader hello) {
+        hello.readLong();
+        hello.readLong();
+    }
+
+    /** Reads the process ids of a HELLO, and throws {@link VelocityException} if another live process is {@code nodeId}. */
     synchronized void admitConnection(int nodeId, ByteReader hello, Channel channel) {
         long processId = hello.readLong();
         boolean isAtNodeAddress = hello.readLong() == ownProcessId;

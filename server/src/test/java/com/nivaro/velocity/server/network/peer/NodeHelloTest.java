@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.server.InProcessCluster;
@@ -13,8 +15,11 @@ import com.nivaro.velocity.server.metadata.ClusterView;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class NodeHelloTest {
     @Test
@@ -31,14 +36,43 @@ final class NodeHelloTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"valid,1", "forged,0", "absent,0"})
+    void recordsAnUnlistedPeerAndOnlyAnAddressWithAValidTag(
+            String tag, int expectedAddressCount, @TempDir Path directory) throws IOException {
+        try (InProcessCluster cluster = new InProcessCluster(directory, "")) {
+            MetadataState state = cluster.loadConfig(1).createInitialMetadata();
+            NodeAddress node = cluster.configureJoiningNode(4);
+            NodeHello receiver = createHello(cluster, 1, state);
+            NodeHello sender = createHello(cluster, 4, state);
+            Consumer<ByteWriter> trailer = hello -> {
+                hello.writeLong(1).writeLong(0);
+                if (tag.equals("valid")) {
+                    sender.getUnlistedPeers().writeOwnAddress(hello);
+                } else if (tag.equals("forged")) {
+                    hello.writeString(node.host()).writeVarLong(node.port()).writeLong(0);
+                }
+            };
+
+            assertThatThrownBy(() -> verifySender(sender, receiver, trailer))
+                    .hasMessageContaining("is not in the cluster");
+            assertThat(receiver.getUnlistedPeers().listAddresses()).hasSize(expectedAddressCount);
+            assertThatThrownBy(receiver.getUnlistedPeers()::requireNone).hasMessageContaining("nodes [4] are running");
+        }
+    }
+
     private static NodeHello createHello(InProcessCluster cluster, int nodeId, MetadataState state) throws IOException {
         NodeConfig config = NodeConfig.load(cluster.getConfigFile(nodeId));
         return new NodeHello(config, new byte[1], new ClusterView(state, config));
     }
 
     private static int verifySender(NodeHello sender, NodeHello receiver) {
+        return verifySender(sender, receiver, _ -> {});
+    }
+
+    private static int verifySender(NodeHello sender, NodeHello receiver, Consumer<ByteWriter> trailer) {
         ByteReader frame = new ByteReader(
-                sender.createFrame(new Hello(Hello.Role.PEER, 1), 1).toByteArray());
+                sender.createFrame(new Hello(Hello.Role.PEER, 1), 1, trailer).toByteArray());
         frame.readInt();
         assertThat(FrameType.read(frame)).isEqualTo(FrameType.HELLO);
         return receiver.verifySender(Hello.read(frame).role(), frame);

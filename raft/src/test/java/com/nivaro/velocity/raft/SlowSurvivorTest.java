@@ -1,0 +1,96 @@
+package com.nivaro.velocity.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nivaro.velocity.raft.context.RaftOptions;
+import com.nivaro.velocity.raft.message.Message;
+import com.nivaro.velocity.raft.quorum.Member;
+import com.nivaro.velocity.raft.quorum.Membership;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Nodes 1 and 2 have lost their disks, and the survivor is voter 3 or the learner, node 4. */
+class SlowSurvivorTest {
+    private final TestGroup group = new TestGroup(RaftOptions.DEFAULTS, "a", "b", "c", "c");
+
+    @BeforeEach
+    void replicateToLearner() {
+        group.getNode(4).startWithEmptyDisk();
+        List<Member> voters = group.membership.voters();
+        setMembership(new Membership(voters, 0, voters, 0, List.of(1, 2, 3, 4), 1));
+        group.commitValue(1);
+        group.runForMillis(100);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3,false", "3,true", "4,false", "4,true"})
+    void continuesFromTheLogOfASurvivorWhoseAnswersAreDelayed(int survivorId, boolean hasAnswered) {
+        acceptLossWhileAnswersAreDelayed(survivorId, hasAnswered);
+        group.healLinks();
+
+        group.commitValue(2);
+        assertThat(group.waitForOwner().appliedValues).containsExactly(1, 2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3,false", "3,true", "4,false", "4,true"})
+    void givesUpTheSurvivorIfTheCommandIsRepeatedAfterItsInputHasEnded(int survivorId, boolean hasAnswered) {
+        acceptLossWhileAnswersAreDelayed(survivorId, hasAnswered);
+        assertThat(group.getReplica(1).getProblem())
+                .contains("waiting for nodes [%s], which are running".formatted(survivorId))
+                .doesNotContain("accept-data-loss");
+
+        group.nodes.forEach(node -> node.hasPeerInput = _ -> false);
+        group.runForMillis(2_000);
+        assertThat(group.getReplica(1).getProblem())
+                .contains("waiting for nodes [%s]".formatted(survivorId), "accept-data-loss");
+
+        acceptDataLoss();
+        group.commitValue(2);
+        assertThat(group.waitForOwner().appliedValues).containsExactly(2);
+    }
+
+    @Test
+    void namesTheCommandIfTheOnlyLogIsFromBeforeACompletedMove() {
+        Runnable copy = group.getNode(4).copyDisk();
+        Membership initial = group.membership;
+        List<Member> target = List.of(new Member(1, "a"), new Member(2, "b"), new Member(4, "c"));
+        setMembership(new Membership(initial.voters(), 0, target, 5, initial.holderIds(), 1));
+        group.waitUntil(() -> group.getReplica(4).getCompletedTargetVersion() == 5);
+        group.getNode(3).isPaused = true;
+        group.membership = initial;
+        copy.run();
+        setMembership(new Membership(target, 5, target, 5, List.of(1, 2, 4), 1));
+        group.nodes.subList(0, 2).forEach(TestNode::startWithEmptyDisk);
+        group.runForMillis(2_000);
+
+        assertThat(group.getReplica(1).getProblem()).contains("accept-data-loss");
+        acceptDataLoss();
+        group.commitValue(2);
+        assertThat(group.waitForOwner().appliedValues).containsExactly(1, 2);
+    }
+
+    private void acceptLossWhileAnswersAreDelayed(int survivorId, boolean hasAnswered) {
+        group.isMessageLost = (_, message) -> message instanceof Message.CopyResponse;
+        group.nodes.forEach(node -> node.hasPeerInput = _ -> true);
+        group.nodes.stream().filter(node -> node.id != survivorId).forEach(TestNode::startWithEmptyDisk);
+        group.runForMillis(hasAnswered ? 500 : 0);
+        group.isolateNode(survivorId);
+        group.runForMillis(2_000);
+        acceptDataLoss();
+        group.runForMillis(2_000);
+        group.isMessageLost = (_, _) -> false;
+    }
+
+    private void setMembership(Membership membership) {
+        group.membership = membership;
+        group.nodes.forEach(node -> node.replica.setMembership(membership));
+    }
+
+    private void acceptDataLoss() {
+        group.nodes.subList(0, 2).forEach(node -> node.replica.acceptDataLoss());
+    }
+}
