@@ -10,13 +10,14 @@
 **No choice of algorithm is right.** After one backup, either 0.1.0 adds the stream and is then upgraded, or it is upgraded and 0.2.0 adds the stream.
 The two histories acknowledge different ids, and leave the same backup, secret, schema file and requests.
 
-**Fix.** A refusal. `RestoreOrigin` records that the backup is of 0.1.0, and the cluster refuses a new stream with a sensitive primary key until its own first backup,
-as it does [with another secret](decision-ids-of-streams-added-after-a-backup.md). The operator knows the history, and either restores and adds the stream with 0.1.0, or takes a backup.
+**Fix.** A refusal. `RestoreOrigin` records that the backup is of 0.1.0, and the cluster refuses a new stream with a sensitive primary key,
+as it does [with another secret](decision-ids-of-streams-added-after-a-backup.md). The operator knows the history, and either restores and adds the stream with 0.1.0, or gives `--allow-new-decision-ids`.
 
-**What remains.** A scheduled backup that ends before the schema is applied also ends the refusal. `SchemaHistoryTest` has this case, as expected to fail.
+The refusal first ended with the cluster's next backup, so a scheduled one ended it unnoticed. It now never ends, and each backup passes it on to its restores.
 
-**Test.** `ReleasedDataTest.restoresABackup` failed before for 0.1.0. It also checks that the stream is accepted after a backup of 0.2.0.
+**Tests.** `ReleasedDataTest.restoresABackup` failed before for 0.1.0. It also checks that the stream is accepted after a backup of 0.2.0.
+`SchemaHistoryTest.refusesALostSensitiveStreamAlsoAfterABackupAndItsRestore` failed before. It replaces an expected failure that asked for the old algorithm, which no rule can choose.
 
-**Cost.** One byte of metadata at the second feature level. After such a restore, a stream of this kind that 0.1.0 did not add needs a backup first.
+**Cost.** One byte of metadata and of a backup's settings at the second feature level. After such a restore, every new stream of this kind needs the option.
 
 **Elsewhere.** A backup of a later release has every stream of 0.1.0, because no node returns to that release.

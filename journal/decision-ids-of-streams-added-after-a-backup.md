@@ -12,13 +12,17 @@ The record key also has the hash of a sensitive primary key, and a restore accep
 - A stream that a later schema version adds, in a cluster that began at the second feature level, hashes its name instead. The revision lists those streams, and each stored outcome has a flag, so no acknowledged id
   changes. The streams of version 1 are in every backup, and keep their numbers.
 - Any other cluster [goes on numbering](decision-ids-across-feature-levels.md), and each backup records which rule its cluster has (`RestoreOrigin`, `DecisionIdRules`).
-- A cluster that was restored with another secret refuses a new stream with a sensitive primary key until its own first backup.
+- A cluster that was restored with another secret refuses a new stream with a sensitive primary key.
 
 The ids of other decisions follow from the idempotency key alone. Cursors and hash keys already use the stream's name.
 
-**Limits.** A stream that was added before `upgrade finalize` keeps ids from its number, so if the backup lacks it, the lost versions must be applied in their order.
-No rule can avoid this: those ids were acknowledged with a number, and the order that gave it is in nothing that the restore has.
-`AppendDecisionIdTest` has this case, as expected to fail.
+**Numbered streams.** A stream that was added before `upgrade finalize` has ids from its number, and a file of that time lists streams in any order.
+After a restore of a backup from that time, a version that adds several streams is therefore refused, and the operator adds them in their original order.
+`SchemaHistoryTest.takesNoStreamNumbersFromAFileAfterARestoreOfTheFirstLevel` failed before.
+
+**What no rule can detect.** After one backup, a cluster adds `payouts` and then `deposits`, or `deposits` and then `payouts`. The two histories acknowledge different ids, and leave the same backup, file and requests.
+An operator who adds `deposits` first is right after one of them and wrong after the other, so a rule that refuses the wrong order refuses the right one too. The same holds if `deposits` is new, and added before the lost stream.
+`AppendDecisionIdTest` shows the changed id, as expected to fail.
 
 **Tests.** `AppendDecisionIdTest`, which failed before, and three cases of `SchemaHistoryTest` for the choice of the rule.
 

@@ -11,7 +11,10 @@ public enum SchemaRisk {
     /** The version serves at once instead of being pending, so decisions are refused until its aggregates are complete. */
     REFUSALS,
     /** The new aggregates would exceed the memory budget, at which nodes refuse writes. Only the command estimates it. */
-    MEMORY_SHORTAGE;
+    MEMORY_SHORTAGE,
+
+    /** If a restore has lost a stream that is added, its repeated guarded appends may get other decision ids. */
+    NEW_DECISION_IDS;
 
     /** Returns the option of {@code velocity schema apply} that allows the effect. */
     public String getOptionName() {

@@ -48,6 +48,11 @@ abstract class SchemaChangeCommand extends ClientCommand {
             description = "Allow aggregates whose estimate exceeds the memory budget.")
     private boolean allowsMemoryShortage;
 
+    @Option(
+            names = "--allow-new-decision-ids",
+            description = "After a restore, allow a stream whose lost guarded appends could get other decision ids.")
+    private boolean allowsNewDecisionIds;
+
     /** Makes {@code source} the version after that of {@code state}, unless it would change nothing. */
     final Output changeSchema(VelocityClient client, SchemaState state, SchemaSource source, String sourceName) {
         Schema current = state.latest();
@@ -96,6 +101,7 @@ abstract class SchemaChangeCommand extends ClientCommand {
                     case AGGREGATE_LOSS -> allowsAggregateLoss;
                     case REFUSALS -> allowsRefusals;
                     case MEMORY_SHORTAGE -> allowsMemoryShortage;
+                    case NEW_DECISION_IDS -> allowsNewDecisionIds;
                 })
                 .collect(Collectors.toSet());
     }

@@ -17,17 +17,18 @@ import java.util.List;
  * What a backup records about its cluster, apart from the partitions. It never holds the secret itself.
  *
  * @param isSecondLevel whether the cluster had that feature level; otherwise release 0.2.0 can read the settings
- * @param hasNumberedDecisionIds see {@link RestoreOrigin}; always true at the first level
+ * @param origin that of the cluster; the first level stores none, and has numbered decision ids
  * @param commandTimeMillis the wall clock of the command's machine at the cut; {@code Long.MAX_VALUE} at the first level
  */
 public record BackupSettings(
         long secretFingerprint,
         List<SchemaSource> schemas,
         boolean isSecondLevel,
-        boolean hasNumberedDecisionIds,
+        RestoreOrigin origin,
         long commandTimeMillis) {
     private static final int FORMAT_VERSION = 2;
     private static final int SECOND_LEVEL_FORMAT_VERSION = 3;
+    private static final RestoreOrigin NUMBERED_ORIGIN = RestoreOrigin.NONE.withNumberedDecisionIds();
 
     /** Returns the settings that a node sends. {@link #withMetadata} completes them. */
     public BackupSettings(long secretFingerprint, List<SchemaSource> schemas) {
@@ -37,7 +38,12 @@ public record BackupSettings(
     /** Returns settings without a {@code commandTimeMillis}. */
     public BackupSettings(
             long secretFingerprint, List<SchemaSource> schemas, boolean isSecondLevel, boolean hasNumberedDecisionIds) {
-        this(secretFingerprint, schemas, isSecondLevel, hasNumberedDecisionIds, Long.MAX_VALUE);
+        this(
+                secretFingerprint,
+                schemas,
+                isSecondLevel,
+                hasNumberedDecisionIds ? NUMBERED_ORIGIN : RestoreOrigin.NONE,
+                Long.MAX_VALUE);
     }
 
     public static BackupSettings decode(byte[] encoded) {
@@ -51,7 +57,7 @@ public record BackupSettings(
                 reader.readLong(),
                 reader.readList(SchemaSource::read),
                 version == SECOND_LEVEL_FORMAT_VERSION,
-                version == FORMAT_VERSION || reader.readBoolean(),
+                version == FORMAT_VERSION ? NUMBERED_ORIGIN : RestoreOrigin.read(reader),
                 version == FORMAT_VERSION ? Long.MAX_VALUE : reader.readLong());
         reader.requireEnd();
         if (settings.schemas.isEmpty()) {
@@ -71,12 +77,11 @@ public record BackupSettings(
     }
 
     public BackupSettings withSchemas(List<SchemaSource> newSchemas) {
-        return new BackupSettings(
-                secretFingerprint, newSchemas, isSecondLevel, hasNumberedDecisionIds, commandTimeMillis);
+        return new BackupSettings(secretFingerprint, newSchemas, isSecondLevel, origin, commandTimeMillis);
     }
 
     BackupSettings withCommandTime(long timeMillis) {
-        return new BackupSettings(secretFingerprint, schemas, isSecondLevel, hasNumberedDecisionIds, timeMillis);
+        return new BackupSettings(secretFingerprint, schemas, isSecondLevel, origin, timeMillis);
     }
 
     /**
@@ -93,15 +98,17 @@ public record BackupSettings(
                 secretFingerprint,
                 state.schemas(),
                 hasSecondLevel,
-                !hasSecondLevel || state.serviceHistory().restoreOrigin().hasNumberedDecisionIds());
+                hasSecondLevel ? state.serviceHistory().restoreOrigin() : NUMBERED_ORIGIN,
+                Long.MAX_VALUE);
     }
 
     /** Describes this backup for a cluster whose secret has {@code restoredFingerprint}. No secret has 0. */
     public RestoreOrigin createOrigin(long restoredFingerprint, boolean isOfFirstRelease, long lostSinceMillis) {
         return new RestoreOrigin(
-                hasNumberedDecisionIds,
-                secretFingerprint != 0 && secretFingerprint != restoredFingerprint,
-                isOfFirstRelease,
+                origin.hasNumberedDecisionIds(),
+                origin.hasOtherSecret() || (secretFingerprint != 0 && secretFingerprint != restoredFingerprint),
+                origin.isOfFirstRelease() || isOfFirstRelease,
+                origin.isOfFirstLevel() || !isSecondLevel,
                 lostSinceMillis);
     }
 
@@ -111,7 +118,8 @@ public record BackupSettings(
                 .writeLong(secretFingerprint)
                 .writeList(schemas, SchemaSource::write);
         if (isSecondLevel) {
-            writer.writeBoolean(hasNumberedDecisionIds).writeLong(commandTimeMillis);
+            origin.write(writer);
+            writer.writeLong(commandTimeMillis);
         }
         return writer.toByteArray();
     }

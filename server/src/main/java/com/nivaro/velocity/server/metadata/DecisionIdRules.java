@@ -2,12 +2,16 @@ package com.nivaro.velocity.server.metadata;
 
 import com.nivaro.velocity.processor.change.StreamOrder;
 import com.nivaro.velocity.processor.definition.FieldDefinition;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.schema.SuccessorRules;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.RestoreOrigin;
+import com.nivaro.velocity.protocol.SchemaRisk;
 import com.nivaro.velocity.protocol.ServiceHistory;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,32 +36,43 @@ final class DecisionIdRules {
                 history.metadataTimeline(),
                 history.highestTimeline(),
                 history.unservedPartitions(),
-                new RestoreOrigin(
-                        true,
-                        history.restoreOrigin().hasOtherSecret(),
-                        history.restoreOrigin().isOfFirstRelease(),
-                        history.restoreOrigin().lostSinceMillis())));
+                history.restoreOrigin().withNumberedDecisionIds()));
     }
 
     /** Returns why {@code next} could give a lost guarded append another decision id, or null. */
-    static @Nullable String findRefusal(MetadataState state, Schema latest, Schema next) {
+    static @Nullable String findRefusal(MetadataState state, Schema latest, Schema next, Set<SchemaRisk> allowedRisks) {
         if (getOrigin(state).hasNumberedDecisionIds() && changesStreamNumbers(state, latest, next)) {
             return ("list the streams %s in this order, and new ones below them. This cluster derives decision ids from the"
                             + " order in which streams were added, which a restore takes from the file")
                     .formatted(StreamOrder.listAddedStreamNames(latest));
         }
-        String hashChange = describeHashChange(getOrigin(state));
-        if (hashChange == null || state.lastBackup() != null) {
-            return null;
-        }
-        return next.getDeclaredStreams().stream()
+        List<StreamDefinition> addedStreams = next.getDeclaredStreams().stream()
                 .skip(latest.getStreams().size())
-                .filter(stream -> stream.getPrimaryKey().fields().stream().anyMatch(FieldDefinition::sensitive))
-                .map(stream -> ("stream %s has a sensitive primary key, and this cluster was restored %s, or take a"
-                                + " backup first if the old cluster had no such appends")
-                        .formatted(stream.name(), hashChange))
-                .findFirst()
-                .orElse(null);
+                .toList();
+        String idChange = describeIdChange(getOrigin(state), addedStreams);
+        return idChange == null || allowedRisks.contains(SchemaRisk.NEW_DECISION_IDS)
+                ? null
+                : "%s, or give %s if the restore has lost no such appends"
+                        .formatted(idChange, SchemaRisk.NEW_DECISION_IDS.getOptionName());
+    }
+
+    /** Returns why {@code origin} does not determine the decision ids of {@code addedStreams}, with the remedy, or null. */
+    private static @Nullable String describeIdChange(RestoreOrigin origin, List<StreamDefinition> addedStreams) {
+        String hashChange = describeHashChange(origin);
+        for (StreamDefinition stream : addedStreams) {
+            if (hashChange != null && stream.getPrimaryKey().fields().stream().anyMatch(FieldDefinition::sensitive)) {
+                return "stream %s has a sensitive primary key, and this cluster was restored %s"
+                        .formatted(stream.name(), hashChange);
+            }
+        }
+        return origin.isOfFirstLevel() && addedStreams.size() > 1
+                ? ("this cluster was restored from a backup that precedes `velocity upgrade finalize`, so the decision ids of"
+                                + " repeated guarded appends follow the order in which streams are added. Add the streams %s one at a time,"
+                                + " in their original order")
+                        .formatted(addedStreams.stream()
+                                .map(StreamDefinition::name)
+                                .toList())
+                : null;
     }
 
     /** Returns why a stream that is added again may hash its keys differently, with the remedy, or null. */

@@ -101,7 +101,7 @@ public record SchemaCommands(Schema knownSchema, boolean hasSecret) {
             throw createRefusal(
                     command.sourceName() + ": sensitive: true needs a cluster that was created with secret_file");
         }
-        String idRefusal = DecisionIdRules.findRefusal(state, latest, next);
+        String idRefusal = DecisionIdRules.findRefusal(state, latest, next, command.allowedRisks());
         if (idRefusal != null) {
             throw createRefusal(command.sourceName() + ": " + idRefusal);
         }

@@ -36,6 +36,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -175,7 +176,10 @@ final class ReleasedDataTest {
                     sources.getLast().text().replaceFirst("(?s)(  defects:.*?primary_key: card).*?(?=\n  \\S)", "$1")
                             + "  payouts: {fields: {card: {type: string, sensitive: true}}, primary_key: card}\n";
             var command = new MetadataCommand.ApplySchema(
-                    sources.size(), "next.yaml", new SchemaSource(text, false), Set.of(SchemaRisk.values()));
+                    sources.size(),
+                    "next.yaml",
+                    new SchemaSource(text, false),
+                    EnumSet.complementOf(EnumSet.of(SchemaRisk.NEW_DECISION_IDS)));
             if (release.equals(FIRST_RELEASE)) {
                 assertThatThrownBy(() -> client.submitMetadataCommand(command, false))
                         .hasMessageContaining("a backup of release 0.1.0");

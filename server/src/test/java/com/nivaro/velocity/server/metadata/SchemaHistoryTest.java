@@ -3,7 +3,6 @@ package com.nivaro.velocity.server.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.change.RollbackText;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
@@ -177,27 +176,47 @@ class SchemaHistoryTest {
 
     /** The decision id of a guarded append is derived from the hash of its sensitive primary key. */
     @Test
-    @ExpectedToFail(message = "hash algorithm of the stream that is added again")
-    void keepsTheHashesOfALostStreamOfRelease010AfterTheRestoredClusterHasABackup() {
-        SchemaSource first = new SchemaSource(TEXT, false);
-        SchemaSource second =
+    void refusesALostSensitiveStreamAlsoAfterABackupAndItsRestore() {
+        var source =
                 new SchemaSource(TEXT + LOGINS.replace("user: string", "user: {type: string, sensitive: true}"), false);
-        Schema restored = Schema.parseHistory(List.of(first));
-        RestoreOrigin origin = new BackupSettings(7, List.of(first)).createOrigin(7, true, 1);
-        state = state.withSchemas(List.of(first))
-                .withServiceHistory(ServiceHistory.createRestored(2, origin))
-                .withLastBackup(new LastBackup(5, 6));
+        var command = new MetadataCommand.ApplySchema(1, "s.yaml", source);
+        var confirmed = new MetadataCommand.ApplySchema(1, "s.yaml", source, Set.of(SchemaRisk.NEW_DECISION_IDS));
+        SchemaCommands withSecret = new SchemaCommands(FIRST, true);
+        BackupSettings settings = new BackupSettings(7, state.schemas());
 
-        state = new SchemaCommands(restored, true)
-                .addVersion(state, new MetadataCommand.ApplySchema(1, "s.yaml", second));
+        for (RestoreOrigin origin : List.of(settings.createOrigin(7, true, 1), settings.createOrigin(8, false, 1))) {
+            String cause = origin.hasOtherSecret() ? "another secret_file" : "a backup of release 0.1.0";
+            state = state.withServiceHistory(ServiceHistory.createRestored(2, origin))
+                    .withLastBackup(new LastBackup(5, 6));
+            assertThatThrownBy(() -> withSecret.addVersion(state, command)).hasMessageContaining(cause);
 
-        assertThat(restored.resolveHistory(state.schemas())
-                        .getStreams()
-                        .getLast()
-                        .hashAlgorithm())
-                .as("hash algorithm of the stream that is added again")
-                .isEqualTo(
-                        restored.resolveSuccessor(second).getStreams().getLast().hashAlgorithm());
+            restoreState(createBackupSettings(), 0);
+            assertThatThrownBy(() -> withSecret.addVersion(state, command)).hasMessageContaining(cause);
+            assertThat(withSecret.addVersion(state, confirmed).schemas()).hasSize(2);
+        }
+    }
+
+    @Test
+    void takesNoStreamNumbersFromAFileAfterARestoreOfTheFirstLevel() {
+        state = state.withFeatureLevels(FeatureLevels.FIRST);
+        BackupSettings backup = createBackupSettings();
+        addVersion(TEXT + LOGINS);
+        List<StreamDefinition> lostStreams = addVersion(TEXT + PAYOUTS + LOGINS).getStreams();
+        restoreState(backup, 0);
+
+        for (BackupSettings settings : List.of(backup, createBackupSettings())) {
+            restoreState(settings, 0);
+            assertThatThrownBy(() -> addVersion(TEXT + PAYOUTS + LOGINS))
+                    .hasMessageContaining("[payouts, logins] one at a time");
+            addVersion(TEXT + LOGINS);
+            assertThat(addVersion(TEXT + LOGINS + PAYOUTS).getStreams())
+                    .map(StreamDefinition::name)
+                    .isEqualTo(lostStreams.stream().map(StreamDefinition::name).toList());
+        }
+        restoreState(backup, 0);
+        assertThat(addVersion(TEXT + PAYOUTS + LOGINS, SchemaRisk.NEW_DECISION_IDS)
+                        .getStreams())
+                .hasSize(3);
     }
 
     @Test
