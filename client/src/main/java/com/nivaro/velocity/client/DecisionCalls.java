@@ -42,8 +42,9 @@ final class DecisionCalls {
     /**
      * @param keyPartition that of the primary key to which an idempotency key is bound
      * @param position at which the partition of the idempotency key was read
+     * @param isSecondLevel whether a key without a binding was read at that feature level, at which no node binds a quoted one
      */
-    record Binding(Optional<Integer> keyPartition, Position position) {
+    record Binding(Optional<Integer> keyPartition, Position position, boolean isSecondLevel) {
         /** Returns whether accepted data loss may have taken an earlier binding of that key. */
         boolean mayFollowLoss() {
             return Timelines.getBaseOffset(position.offset()) > 0;
@@ -51,7 +52,11 @@ final class DecisionCalls {
     }
 
     /** {@code mayHaveLostQuotedBinding} is true if accepted data loss may have taken a binding of the quoted spelling. */
-    private record Spelling(String key, boolean mayHaveLostQuotedBinding) {}
+    private record Spelling(String key, boolean mayHaveLostQuotedBinding, boolean needsQuotedCheck) {
+        Spelling(String key, boolean mayHaveLostQuotedBinding) {
+            this(key, mayHaveLostQuotedBinding, false);
+        }
+    }
 
     /** Validates the request, and then binds the spelling of its idempotency key that {@link #findStoredSpelling} chooses. */
     static CompletableFuture<DecisionResult> decide(Call call, String streamName, DecisionRequest request) {
@@ -63,6 +68,9 @@ final class DecisionCalls {
             return submitDecision(call, stream, unquoted, unquoted);
         }
         return findStoredSpelling(call, stream, givenKey, ReadOptions.DEFAULTS)
+                .thenCompose(spelling -> spelling.needsQuotedCheck
+                        ? checkLostQuotedBinding(call, stream, request).thenApply(checked -> spelling)
+                        : CompletableFuture.completedFuture(spelling))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(translateLookupFailure(failure)))
                 .thenApply(Spelling::key)
                 .thenCompose(boundKey -> {
@@ -80,6 +88,16 @@ final class DecisionCalls {
                             unquoted,
                             keepsQuotes ? encodeDecision(call, stream, request, givenKey) : unquoted);
                 });
+    }
+
+    private static CompletableFuture<?> checkLostQuotedBinding(Call call, StreamCodec stream, DecisionRequest request) {
+        String key = request.getIdempotencyKey();
+        EncodedDecision quoted = encodeDecision(call, stream, request, IdempotencyKeys.addQuotes(key));
+        return LostQuotedBindingCheck.checkKey(
+                call,
+                IdempotencyKeys.removeQuotes(key),
+                () -> call.submitWrite(
+                        FrameType.BIND, quoted.bindingPartition, quoted.body, (answer, partition, nodeId) -> true));
     }
 
     /** {@code POSITION_NOT_REACHED} is an error of reads, which says nothing about a decision's effect. */
@@ -189,7 +207,8 @@ final class DecisionCalls {
         }
         return findBinding(call, quotedKey, options).thenCompose(quotedBinding -> {
             if (quotedBinding.keyPartition.isEmpty()) {
-                return CompletableFuture.completedFuture(new Spelling(unquotedKey, quotedBinding.mayFollowLoss()));
+                return CompletableFuture.completedFuture(new Spelling(
+                        unquotedKey, quotedBinding.mayFollowLoss(), LostQuotedBindingCheck.isNeeded(quotedBinding)));
             }
             return findStoredOutcome(call, stream, new Spelling(unquotedKey, false), options)
                     .thenCombine(
@@ -216,8 +235,9 @@ final class DecisionCalls {
         int bindingPartition = call.cluster().writePartitionKey(query, IDEMPOTENCY_KEY_LABEL, idempotencyKey);
         Request.Decoder<Binding> decoder = (answer, partition, nodeId) -> {
             Position position = ReadHeader.read(answer, partition).position();
-            return new Binding(
-                    answer.readBoolean() ? Optional.of(readPartition(call, answer)) : Optional.empty(), position);
+            return answer.readBoolean()
+                    ? new Binding(Optional.of(readPartition(call, answer)), position, false)
+                    : new Binding(Optional.empty(), position, answer.hasRemaining() && answer.readBoolean());
         };
         return call.submitRead(
                 FrameType.READ_BINDING, bindingPartition, false, query, requireCurrent(options), decoder);

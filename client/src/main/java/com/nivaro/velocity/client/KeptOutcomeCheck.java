@@ -1,6 +1,7 @@
 package com.nivaro.velocity.client;
 
 import com.nivaro.velocity.client.internal.call.Call;
+import com.nivaro.velocity.client.internal.call.LossBarrier;
 import com.nivaro.velocity.client.internal.codec.ReadHeader;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.PackedText;
@@ -38,9 +39,9 @@ final class KeptOutcomeCheck {
     private record KeptOutcome(Position position, DecisionIdentity identity) {}
 
     /** See {@link RequestRouter#checkKeptOutcomes}. */
-    static CompletableFuture<Optional<Position>> checkDecision(Call call, byte[] body, long propagatedTimeline) {
+    static CompletableFuture<Optional<Position>> checkDecision(Call call, byte[] body, LossBarrier barrier) {
         DecisionIdentity decision = DecisionIdentity.read(new ByteReader(body));
-        return mayHaveLostBinding(call, decision.idempotencyKey, propagatedTimeline)
+        return mayHaveLostBinding(call, decision.idempotencyKey, barrier)
                 .thenCompose(mayBeLost -> mayBeLost
                         ? findOutcomes(call, decision.idempotencyKey)
                         : CompletableFuture.completedFuture(List.of()))
@@ -58,23 +59,26 @@ final class KeptOutcomeCheck {
                 });
     }
 
-    /** A binding that exists decides by itself. An earlier release may have bound the quoted spelling instead. */
-    private static CompletableFuture<Boolean> mayHaveLostBinding(Call call, String key, long propagatedTimeline) {
+    /**
+     * A binding that exists decides by itself. An earlier release may have bound the quoted spelling instead. Passes
+     * {@code barrier} for the partition of each spelling that may have lost its binding.
+     */
+    private static CompletableFuture<Boolean> mayHaveLostBinding(Call call, String key, LossBarrier barrier) {
         return DecisionCalls.findBinding(call, key, ReadOptions.DEFAULTS).thenCompose(binding -> {
-            String quotedKey = IdempotencyKeys.addQuotes(key);
-            boolean isUnbound = binding.keyPartition().isEmpty();
-            if (isUnbound && binding.position().epoch() / Timelines.EPOCHS_PER_TIMELINE > propagatedTimeline) {
-                throw new VelocityException(
-                        ErrorCode.NO_QUORUM,
-                        "partition=%s binds no new idempotency key until all nodes can know of its accepted data loss"
-                                .formatted(binding.position().partition()));
+            if (binding.keyPartition().isPresent()) {
+                return CompletableFuture.completedFuture(false);
             }
-            return isUnbound
-                            && !binding.mayFollowLoss()
-                            && !quotedKey.equals(key)
-                            && DecisionCalls.isWithinSizeLimit(quotedKey)
-                    ? mayHaveLostBinding(call, quotedKey, propagatedTimeline)
-                    : CompletableFuture.completedFuture(isUnbound && binding.mayFollowLoss());
+            String quotedKey = IdempotencyKeys.addQuotes(key);
+            CompletableFuture<Boolean> mayHaveLostQuoted =
+                    !quotedKey.equals(key) && DecisionCalls.isWithinSizeLimit(quotedKey)
+                            ? mayHaveLostBinding(call, quotedKey, barrier)
+                            : CompletableFuture.completedFuture(false);
+            Position position = binding.position();
+            return binding.mayFollowLoss()
+                    ? barrier.awaitDecisions(
+                                    call, position.partition(), position.epoch() / Timelines.EPOCHS_PER_TIMELINE)
+                            .thenCombine(mayHaveLostQuoted, (barrierResult, quotedResult) -> true)
+                    : mayHaveLostQuoted;
         });
     }
 

@@ -2,6 +2,7 @@ package com.nivaro.velocity.client;
 
 import com.nivaro.velocity.client.admin.MetadataCalls;
 import com.nivaro.velocity.client.internal.call.Call;
+import com.nivaro.velocity.client.internal.call.LossBarrier;
 import com.nivaro.velocity.client.internal.call.Submitter;
 import com.nivaro.velocity.client.internal.codec.ClusterMetadata;
 import com.nivaro.velocity.client.internal.codec.ReadHeader;
@@ -23,6 +24,7 @@ import com.nivaro.velocity.protocol.input.IdempotencyKeys;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Hashes and routes {@link UnroutedRequest}s inside a node, through a client that has every hash key. Applications do not
@@ -120,31 +122,35 @@ public final class RequestRouter {
         Call call = new Call(submitter, getMetadata(schemaVersion), deadlineNanos);
         // If both spellings are bound, each keeps its own. Repeating a binding only compares its stream and primary
         // key.
-        return DecisionCalls.isBound(call, quotedKey)
-                .thenCompose(isQuotedBound -> isQuotedBound
-                        ? DecisionCalls.isBound(call, key).thenApply(isUnquotedBound -> !isUnquotedBound)
-                        : CompletableFuture.completedFuture(false))
-                .thenCompose(isOnlyQuotedBound -> isOnlyQuotedBound
-                        ? routeRequest(
-                                FrameType.BIND,
-                                new ByteReader(quotedBody.toByteArray()),
-                                schemaVersion,
-                                NodeAddress.NO_NODE,
-                                deadlineNanos)
-                        : CompletableFuture.completedFuture(null));
+        Supplier<CompletableFuture<?>> quotedBinder = () -> routeRequest(
+                FrameType.BIND,
+                new ByteReader(quotedBody.toByteArray()),
+                schemaVersion,
+                NodeAddress.NO_NODE,
+                deadlineNanos);
+        return DecisionCalls.findBinding(call, quotedKey, ReadOptions.DEFAULTS).thenCompose(quotedBinding -> {
+            if (LostQuotedBindingCheck.isNeeded(quotedBinding)) {
+                return LostQuotedBindingCheck.checkKey(call, key, quotedBinder);
+            }
+            return quotedBinding.keyPartition().isEmpty()
+                    ? CompletableFuture.completedFuture(true)
+                    : DecisionCalls.isBound(call, key)
+                            .thenCompose(isUnquotedBound -> isUnquotedBound
+                                    ? CompletableFuture.completedFuture(true)
+                                    : quotedBinder.get().thenApply(answer -> true));
+        });
     }
 
     /**
      * Fails with {@link ErrorCode#IDENTITY_CONFLICT} if accepted data loss has taken the binding of the idempotency key in
      * the routed decision {@code body}, and kept its outcome for another stream or primary key. It binds nothing.
      *
-     * @param propagatedTimeline a key without a binding gets {@link ErrorCode#NO_QUORUM} in a later timeline
      * @return the position of a kept outcome for the same stream and primary key, which replaces the lost binding
      */
     public CompletableFuture<Optional<Position>> checkKeptOutcomes(
-            byte[] body, long propagatedTimeline, long schemaVersion, long deadlineNanos) {
+            byte[] body, LossBarrier barrier, long schemaVersion, long deadlineNanos) {
         return KeptOutcomeCheck.checkDecision(
-                new Call(submitter, getMetadata(schemaVersion), deadlineNanos), body, propagatedTimeline);
+                new Call(submitter, getMetadata(schemaVersion), deadlineNanos), body, barrier);
     }
 
     /**

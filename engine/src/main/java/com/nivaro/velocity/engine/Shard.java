@@ -155,6 +155,17 @@ public final class Shard implements AutoCloseable {
                 && replica.getRaft().getEpoch() >= Timelines.EPOCHS_PER_TIMELINE;
     }
 
+    /** Returns what this shard's replica of {@code partition} knows of accepted data loss. */
+    public LossProgress getLossProgress(int partition) {
+        Replica replica = replicas.findReplica(partition);
+        return replica == null
+                ? new LossProgress(0, 0, 0)
+                : new LossProgress(
+                        replica.getRaft().getEpoch() / Timelines.EPOCHS_PER_TIMELINE,
+                        replica.getState().getEpoch() / Timelines.EPOCHS_PER_TIMELINE,
+                        replica.getState().getFenceCount());
+    }
+
     public List<ReplicaReport> getReplicaReports() {
         return replicas.getAll().stream().map(Replica::getReport).toList();
     }

@@ -93,18 +93,24 @@ public final class PartitionState implements AutoCloseable {
      * @throws MalformedDataException if it violates the encoding
      */
     public PreparedWrite prepareWrite(FrameType type, ByteReader body) {
-        if (type == FrameType.BIND || type == FrameType.DECIDE) {
+        if (type == FrameType.BIND || type.isDecision()) {
             components.restoreGuard().requireAcceptance();
         }
         return switch (type) {
             case APPEND -> validator.prepareAppend(body);
             case BIND -> validator.prepareBinding(body);
-            case DECIDE -> validator.prepareDecision(body);
+            case DECIDE -> validator.prepareDecision(0, body);
+            case CHECKED_DECIDE -> validator.prepareDecision(body.readVarLong(), body);
+            case FENCE_DECISIONS -> new EmptyWrite(CommandType.FENCE_DECISIONS);
             case ACCEPT_RESTORE ->
                 new RestoreAcceptance(components.restoreGuard().getUnrecordedLostSinceMillis());
             case MARK_HISTORY -> new EmptyWrite(CommandType.MARK_HISTORY);
             default -> throw new MalformedDataException("frame type %s is not a write".formatted(type));
         };
+    }
+
+    public long getFenceCount() {
+        return components.progress().getFences().getCount();
     }
 
     /** Returns an upper bound of the size of the deltas that {@code write} produces for secondary keys. */

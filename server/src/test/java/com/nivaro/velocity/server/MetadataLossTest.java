@@ -13,6 +13,7 @@ import com.nivaro.velocity.client.ReadResult;
 import com.nivaro.velocity.client.RequestRouter;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.NodeAddress;
@@ -26,6 +27,7 @@ import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.server.backup.BackupRun;
 import com.nivaro.velocity.server.restore.StoredBackups;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -347,6 +349,37 @@ final class MetadataLossTest {
         sendReversalStep(FrameType.DECIDE, otherCard);
     }
 
+    @Test
+    void refusesADecisionThatWasCheckedBeforeAnotherCallSearchedForItsOutcome() throws IOException {
+        acceptLossOfTwoDisks();
+        sendReversalStep(FrameType.BIND, "other");
+        ByteWriter request = new ByteWriter();
+        int prefixOffset = FrameType.CHECKED_DECIDE.beginFrame(request);
+        long checkedFenceCount = 0;
+        request.writeVarLong(1)
+                .writeVarLong(findCardPartition("card"))
+                .writeVarLong(60_000)
+                .writeVarLong(checkedFenceCount)
+                .writeBytes(encodeReversal("card"))
+                .endLengthPrefix(prefixOffset);
+
+        // Node 3 has one shard. It redirects the request, or loses its result, only while it catches up or ownership
+        // moves.
+        try (Socket socket = RawConnection.openSocket(cluster.getPort(3), RawConnection.createClientHello())) {
+            RawConnection.readFrame(socket);
+            ByteReader response;
+            int status;
+            do {
+                socket.getOutputStream().write(request.toByteArray());
+                response = RawConnection.readResponse(socket);
+                status = response.readByte();
+            } while (status == ErrorCode.NOT_OWNER.getWireCode() || status == ErrorCode.OUTCOME_UNKNOWN.getWireCode());
+
+            assertThat(status).isEqualTo(ErrorCode.NO_QUORUM.getWireCode());
+            assertThat(response.readString()).contains("data loss was accepted");
+        }
+    }
+
     /** The lookup of a client of release 0.2.0 follows only the binding. */
     @Test
     void restoresALostBindingWhenItsOutcomeReplays() throws IOException {
@@ -377,14 +410,18 @@ final class MetadataLossTest {
         cluster.acceptDataLoss(client);
     }
 
-    private void sendReversalStep(FrameType type, String card) {
+    private static byte[] encodeReversal(String card) {
         ByteWriter body = new ByteWriter().writeVarLong(0).writeVarLong(REVERSE_DECISION_ID);
         PackedText.write(body, "reversal");
         PackedText.write(body, card);
         PackedText.write(body.writeBoolean(true), "charge");
+        return body.toByteArray();
+    }
+
+    private void sendReversalStep(FrameType type, String card) {
         long deadlineNanos = MonotonicClock.nanoTime() + Duration.ofMinutes(1).toNanos();
         new RequestRouter(client)
-                .routeRequest(type, new ByteReader(body.toByteArray()), 0, NodeAddress.NO_NODE, deadlineNanos)
+                .routeRequest(type, new ByteReader(encodeReversal(card)), 0, NodeAddress.NO_NODE, deadlineNanos)
                 .join();
     }
 

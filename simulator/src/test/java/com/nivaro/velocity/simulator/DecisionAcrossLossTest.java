@@ -2,10 +2,11 @@ package com.nivaro.velocity.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.protocol.Timelines;
+import com.nivaro.velocity.simulator.cluster.SimulatedNode;
 import com.nivaro.velocity.simulator.history.Operation.Append;
 import com.nivaro.velocity.simulator.history.Operation.Bounds;
+import com.nivaro.velocity.simulator.history.Operation.FenceDecisions;
 import com.nivaro.velocity.simulator.history.Operation.ReadEvent;
 import com.nivaro.velocity.simulator.history.Operation.Refund;
 import com.nivaro.velocity.simulator.history.Response;
@@ -26,6 +27,7 @@ class DecisionAcrossLossTest {
     private final Refund refund = scenario.createRefund(charge);
     private final ReadEvent read = new ReadEvent(charge.id(), charge.card(), Bounds.LINEARIZABLE);
     private final List<Response> responses = new ArrayList<>();
+    private final List<Response> fenceResponses = new ArrayList<>();
 
     @BeforeEach
     void logRefund() {
@@ -62,9 +64,62 @@ class DecisionAcrossLossTest {
 
     /** See {@code journal/decisions-across-a-data-loss.md}. */
     @Test
-    @ExpectedToFail(message = "a read before the refund commits")
-    void answersNoReadBeforeTheLoggedDecisionCommitsIfTheMetadataIsLate() {
-        assertNoReadMissesRefund();
+    void answersNoFenceBeforeTheLoggedDecisionCommitsIfTheMetadataIsLate() {
+        sendFence();
+        scenario.runForMillis(2_100);
+        assertThat(responses).isEmpty();
+        assertThat(fenceResponses).as("a fence before the refund commits").isEmpty();
+        awaitFence();
+
+        // The search for kept outcomes begins only now.
+        assertThat(scenario.cluster.getNodes())
+                .map(node -> scenario.sendOnce(read, node.getId()))
+                .allMatch(response -> response instanceof EventLookup lookup
+                        && lookup.event() != null
+                        && lookup.event().refunded() == charge.amount());
+        assertThat(responses.getFirst()).isInstanceOf(Decided.class);
+    }
+
+    @Test
+    void refusesADecisionBehindAnUncommittedFence() {
+        sendFence();
+        Refund delayed = scenario.createRefund(charge);
+
+        scenario.cluster.getNodes().forEach(node -> assertRefusal(delayed, node.getId()));
+    }
+
+    @Test
+    void refusesAnUncheckedDecisionAtTheNextOwnerAndAfterARestart() {
+        sendFence();
+        awaitFence();
+        Refund delayed = scenario.createRefund(charge);
+        scenario.cluster.findOwner(0).kill();
+        scenario.runForMillis(5_000);
+        assertRefusal(delayed, scenario.getOwnerId(0));
+
+        scenario.cluster.getNodes().forEach(SimulatedNode::requestCheckpoints);
+        scenario.runForMillis(1_000);
+        scenario.cluster.getNodes().forEach(SimulatedNode::kill);
+        scenario.cluster.getNodes().forEach(SimulatedNode::start);
+        scenario.simulation.waitUntil("every node serves", scenario.cluster::isServing);
+        assertRefusal(delayed, scenario.getOwnerId(0));
+    }
+
+    private void assertRefusal(Refund delayed, int nodeId) {
+        assertThat(scenario.sendOnce(delayed, nodeId))
+                .isInstanceOfSatisfying(
+                        Refusal.class, refusal -> assertThat(refusal.message()).contains("data loss was accepted"));
+    }
+
+    private void sendFence() {
+        scenario.simulation.clients.sendAttempt(
+                new FenceDecisions(charge.card()), scenario.getOwnerId(0), 60_000, fenceResponses::add);
+        scenario.runForMillis(50);
+    }
+
+    private void awaitFence() {
+        scenario.simulation.waitUntil("the fence is answered", () -> !fenceResponses.isEmpty());
+        assertThat(fenceResponses).containsExactly(new Response.Done());
     }
 
     private void assertNoReadMissesRefund() {

@@ -19,7 +19,7 @@ public enum Operation {
         return switch (type) {
             case APPEND -> APPEND;
             case BIND -> BIND;
-            case DECIDE -> DECIDE;
+            case DECIDE, CHECKED_DECIDE -> DECIDE;
             case READ_AGGREGATES -> READ_AGGREGATES;
             case READ_EVENT -> READ_EVENT;
             case READ_STATE -> READ_STATE;

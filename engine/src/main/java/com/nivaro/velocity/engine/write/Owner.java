@@ -49,6 +49,9 @@ public final class Owner {
     private long nextDigestNanos;
     private long digestOffset;
 
+    /** Includes the fences that are logged but not applied. */
+    private long fenceCount;
+
     public Owner(
             ShardContext context,
             int partition,
@@ -74,6 +77,7 @@ public final class Owner {
         // A pending version can wait for log time to advance, which a change of owner must not postpone.
         nextDigestNanos = state.getSchema().isPending() ? nowNanos : nowNanos + DIGEST_INTERVAL_NANOS;
         digestOffset = state.getOffset();
+        fenceCount = state.getFenceCount();
         if (Timelines.getOffsetGap(state.getEpoch(), raft.getEpoch()) > 0) {
             // This command precedes all others of the timeline. Tokens of lost writes wait until it has them refused.
             UUID randomId =
@@ -173,8 +177,9 @@ public final class Owner {
         for (PendingWrite write = lookups.pollCompleted(); write != null; write = lookups.pollCompleted()) {
             if (nowNanos > write.request.deadlineNanos()) {
                 refuseWrite(write, ErrorCode.OVERLOADED, "the request timed out before it was logged");
-            } else if (lossTracker.hasRecordedLossSince(write.request.startNanos())
-                    && write.prepared.requiresBinding()) {
+            } else if (write.prepared.isFenced(fenceCount)
+                    || (lossTracker.hasRecordedLossSince(write.request.startNanos())
+                            && write.prepared.requiresBinding())) {
                 refuseWrite(write, ErrorCode.NO_QUORUM, "data loss was accepted while the decision waited");
             } else if (write.hasFailedLookup) {
                 refuseWrite(write, ErrorCode.OVERLOADED, "the owner cannot read its stored records");
@@ -189,6 +194,7 @@ public final class Owner {
             } else if (timeProblem != null && write.prepared.getRequiredTime() > supportedTime) {
                 refuseWrite(write, ErrorCode.NO_QUORUM, timeProblem);
             } else {
+                fenceCount += write.prepared.addsFence() ? 1 : 0;
                 proposer.addWrite(write, nowNanos);
             }
         }

@@ -112,7 +112,7 @@ public final class WriteAdmission {
                 return;
             }
             int weighedBytes = (int) Math.min(Integer.MAX_VALUE, bodyBytes + state.estimateDeltaBytes(prepared));
-            owner.addWrite(new PendingWrite(request, prepared, weighedBytes, type == FrameType.DECIDE));
+            owner.addWrite(new PendingWrite(request, prepared, weighedBytes, type.isDecision()));
         } catch (VelocityException refusal) {
             request.refuse(context.schemas().translateRefusal(state, refusal));
         } catch (MalformedDataException exception) {

@@ -278,6 +278,7 @@ public final class EntryApplier {
             }
             case MARK_INEXACT ->
                 components.inbox().applyInexactCommand(components.progress().getLogTime());
+            case FENCE_DECISIONS -> components.progress().getFences().applyFence();
             case FORK_CLUSTER -> components.lineage().applyClusterFork(command, components.feed());
             case ACCEPT_RESTORE -> components.restoreGuard().applyAcceptCommand(command);
             case APPEND,

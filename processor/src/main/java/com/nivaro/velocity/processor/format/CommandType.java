@@ -105,6 +105,9 @@ public enum CommandType {
 
     /** Answers with its position and the partition's timelines. The body is empty. */
     MARK_HISTORY(45),
+
+    /** From feature level 2: raises the count of {@code DecisionFences}. The body is empty. */
+    FENCE_DECISIONS(35),
     /** The next version of the schema: its {@code var} number and its source. */
     SCHEMA(50),
     /**

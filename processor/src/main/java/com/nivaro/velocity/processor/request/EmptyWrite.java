@@ -13,6 +13,11 @@ public record EmptyWrite(CommandType type) implements PreparedWrite {
     }
 
     @Override
+    public boolean addsFence() {
+        return type == CommandType.FENCE_DECISIONS;
+    }
+
+    @Override
     public void writeCommand(byte[] @Nullable [] stored, long timeMillis, ByteWriter entry) {
         SizePrefix.endContent(entry, type.beginCommand(entry));
     }

@@ -16,9 +16,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The second step of a decision on an event or a key. Its command carries the event and the key's state, so that no
  * replica reads its disk to apply it.
+ *
+ * @param checkedFenceCount how many fences preceded the check of its binding; 0 if there was no check
  */
 record PreparedDecision(
-        StreamDefinition stream, DecisionBody body, ApplyProgress progress, DecisionAvailability availability)
+        StreamDefinition stream,
+        DecisionBody body,
+        long checkedFenceCount,
+        ApplyProgress progress,
+        DecisionAvailability availability)
         implements PreparedWrite {
     @Override
     public byte[][] getRecordKeys() {
@@ -45,6 +51,11 @@ record PreparedDecision(
     @Override
     public boolean requiresBinding() {
         return true;
+    }
+
+    @Override
+    public boolean isFenced(long fenceCount) {
+        return checkedFenceCount < fenceCount;
     }
 
     @Override

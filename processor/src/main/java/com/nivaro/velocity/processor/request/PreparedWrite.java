@@ -39,6 +39,16 @@ public interface PreparedWrite {
         return false;
     }
 
+    /** Returns whether it relies on a binding that was not checked after fence number {@code fenceCount}. */
+    default boolean isFenced(long fenceCount) {
+        return false;
+    }
+
+    /** Returns whether its command raises the count of {@code DecisionFences}. */
+    default boolean addsFence() {
+        return false;
+    }
+
     /**
      * Appends exactly one command to {@code entry}.
      *

@@ -25,7 +25,6 @@ import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.RequestFlags;
 import java.util.Arrays;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Validates the read requests of {@code docs/protocol.md} and writes their answers, with the schema at that later time. */
@@ -112,9 +111,8 @@ public final class ReadRequests {
 
     private PreparedRead prepareBindingRead(ByteReader body) {
         int keyOffset = validator.validateLocalKey(body, RequestValidator.IDEMPOTENCY_KEY);
-        return new RecordRead(
-                RecordKeys.createBindingKey(body.getArray(), keyOffset, body.getOffset() - keyOffset),
-                (value, answer) -> answer.writeVarLong(BindingRecord.getTargetPartition(value)));
+        return new BindingRead(
+                components, RecordKeys.createBindingKey(body.getArray(), keyOffset, body.getOffset() - keyOffset));
     }
 
     private static PreparedRead prepareOutcomeRead(ByteReader body) {
@@ -209,13 +207,15 @@ public final class ReadRequests {
         }
     }
 
-    private record RecordRead(byte[] key, BiConsumer<byte[], ByteWriter> valueEncoder) implements SingleRecordRead {
+    private record BindingRead(PartitionComponents components, byte[] key) implements SingleRecordRead {
         @Override
         public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
             byte[] value = stored[0];
             answer.writeBoolean(value != null);
             if (value != null) {
-                valueEncoder.accept(value, answer);
+                answer.writeVarLong(BindingRecord.getTargetPartition(value));
+            } else if (components.windows().getRules().isActive()) {
+                answer.writeBoolean(true);
             }
         }
     }

@@ -151,10 +151,11 @@ public final class RequestValidator {
         return new PreparedBinding(streams.get(body.streamId()), body, findTargetPartition(body), availability);
     }
 
-    public PreparedWrite prepareDecision(ByteReader reader) {
+    public PreparedWrite prepareDecision(long checkedFenceCount, ByteReader reader) {
         DecisionBody body = readDecisionBody(reader);
         requireLocal(findTargetPartition(body), "key");
-        return new PreparedDecision(streams.get(body.streamId()), body, components.progress(), availability);
+        return new PreparedDecision(
+                streams.get(body.streamId()), body, checkedFenceCount, components.progress(), availability);
     }
 
     /** Both steps of a decision validate all of it, so an invalid request binds no idempotency key. */

@@ -9,6 +9,7 @@ import com.nivaro.velocity.protocol.frame.AggregateValues;
 /** The position and the log time of the last applied command. */
 public final class ApplyProgress {
     private final RetentionHorizon horizon = new RetentionHorizon();
+    private final DecisionFences fences = new DecisionFences();
     private long epoch;
     private long offset;
     private long logTime;
@@ -60,6 +61,10 @@ public final class ApplyProgress {
 
     public RetentionHorizon getHorizon() {
         return horizon;
+    }
+
+    public DecisionFences getFences() {
+        return fences;
     }
 
     public void advancePosition(long entryEpoch) {

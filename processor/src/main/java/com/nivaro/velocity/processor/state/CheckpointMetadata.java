@@ -58,6 +58,7 @@ public record CheckpointMetadata(int partition, int partitionCount) {
             components.inbox().writeChecksums(lastSection);
             components.outbox().writeChecksums(lastSection);
         }
+        components.progress().getFences().writeCheckpoint(lastSection);
         return () -> {
             ByteWriter encoded = new ByteWriter(1024).writeBytes(metadata.getArray(), 0, metadata.getSize());
             outboxParts.forEach(encoded::writeBytes);
@@ -112,6 +113,7 @@ public record CheckpointMetadata(int partition, int partitionCount) {
             components.inbox().restoreChecksums(metadata);
             components.outbox().restoreChecksums(metadata);
         }
+        components.progress().getFences().restoreCheckpoint(metadata);
         metadata.requireEnd();
     }
 }

@@ -14,6 +14,8 @@ public enum FrameType {
     APPEND(10),
     BIND(11),
     DECIDE(12),
+    CHECKED_DECIDE(13),
+    FENCE_DECISIONS(14),
     READ_AGGREGATES(20),
     READ_EVENT(21),
     READ_BINDING(22),
@@ -67,7 +69,12 @@ public enum FrameType {
 
     /** Returns whether a follower passes a request of this type to the owner, and then answers it itself. */
     public boolean isForwardable() {
-        return this == APPEND || this == BIND || this == DECIDE;
+        return this == APPEND || this == BIND || isDecision();
+    }
+
+    /** Returns whether this is the second step of a decision. */
+    public boolean isDecision() {
+        return this == DECIDE || this == CHECKED_DECIDE;
     }
 
     /** Returns whether {@code frame}, which is not empty and is not advanced, has this type. */

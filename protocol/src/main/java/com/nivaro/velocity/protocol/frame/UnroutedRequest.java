@@ -68,7 +68,7 @@ public final class UnroutedRequest {
     }
 
     public static boolean canHoldSensitiveValues(FrameType type) {
-        return type.isForwardable()
+        return (type.isForwardable() && type != FrameType.CHECKED_DECIDE)
                 || type == FrameType.READ_AGGREGATES
                 || type == FrameType.READ_EVENT
                 || type == FrameType.READ_STATE;

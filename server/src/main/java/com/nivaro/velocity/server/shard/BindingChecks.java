@@ -2,6 +2,9 @@ package com.nivaro.velocity.server.shard;
 
 import com.nivaro.velocity.client.Futures;
 import com.nivaro.velocity.client.RequestRouter;
+import com.nivaro.velocity.client.internal.call.FencingBarrier;
+import com.nivaro.velocity.client.internal.call.LossBarrier;
+import com.nivaro.velocity.engine.LossProgress;
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.engine.context.AcceptedLossTracker;
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -14,6 +17,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Responses;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.server.network.NetworkContext;
 import java.time.Duration;
 import java.util.Optional;
@@ -32,6 +36,7 @@ final class BindingChecks {
 
     private final NetworkContext context;
     private final LongSupplier announcedSchemaVersion;
+    private final LossBarrier fencingBarrier = new FencingBarrier();
     private long pendingBytes;
 
     /** What the partition of the idempotency key cannot know. */
@@ -46,7 +51,13 @@ final class BindingChecks {
 
     @SuppressWarnings("ArrayRecordComponent")
     private record Binding(
-            Check check, long requestId, int partition, long startNanos, long deadlineNanos, byte[] body) {}
+            Check check,
+            long requestId,
+            int partition,
+            LossProgress startProgress,
+            long startNanos,
+            long deadlineNanos,
+            byte[] body) {}
 
     BindingChecks(NetworkContext context, LongSupplier announcedSchemaVersion) {
         this.context = context;
@@ -56,12 +67,16 @@ final class BindingChecks {
     /** Returns whether the routed step in {@code frame}, which is not advanced, needs a check because of a loss. */
     boolean mayFollowLoss(ByteReader frame, Shard shard) {
         ByteReader envelope = new ByteReader(frame.getArray(), frame.getOffset(), frame.getRemaining());
-        FrameType.read(envelope);
+        FrameType type = FrameType.read(envelope);
         envelope.readVarLong();
-        // The binding of a quoted spelling is in another partition, whose timeline only the metadata shows here.
-        return shard.isServingAfterLoss(envelope.readVarInt())
-                || (context.view().getState().serviceHistory().highestTimeline() > 0
-                        && context.view().getSchema().mayHaveQuotedKeys());
+        int partition = envelope.readVarInt();
+        boolean isLossKnown = shard.getLossProgress(partition).fenceCount() > 0
+                || context.view().getState().serviceHistory().highestTimeline() > 0;
+        // The binding of a quoted spelling is in another partition.
+        return shard.isServingAfterLoss(partition)
+                || (isLossKnown
+                        && (type == FrameType.DECIDE
+                                || context.view().getSchema().mayHaveQuotedKeys()));
     }
 
     void receiveBinding(Check check, ClientConnection connection, ByteReader frame) {
@@ -73,7 +88,13 @@ final class BindingChecks {
             long startNanos = MonotonicClock.nanoTime();
             long deadlineNanos = startNanos + connection.shortenTimeout(timeout).toNanos();
             Binding binding = new Binding(
-                    check, requestId, partition, startNanos, deadlineNanos, frame.readBytes(frame.getRemaining()));
+                    check,
+                    requestId,
+                    partition,
+                    connection.getLossProgress(partition),
+                    startNanos,
+                    deadlineNanos,
+                    frame.readBytes(frame.getRemaining()));
             startCheck(binding, connection.getLossTracker())
                     .whenCompleteAsync(
                             (keptPosition, failure) -> finishCheck(
@@ -107,7 +128,10 @@ final class BindingChecks {
             case KEPT_OUTCOME ->
                 router.checkKeptOutcomes(
                         binding.body,
-                        lossTracker.getPropagatedTimeline(binding.startNanos),
+                        context.view().isLevelActive(FeatureRange.SECOND_LEVEL)
+                                ? fencingBarrier
+                                : LossBarrier.forPropagatedTimeline(
+                                        lossTracker.getPropagatedTimeline(binding.startNanos)),
                         schemaVersion,
                         binding.deadlineNanos);
             case LOST_BINDING ->
@@ -138,26 +162,36 @@ final class BindingChecks {
                     binding.requestId,
                     ErrorCode.NO_QUORUM,
                     "the timeout passed during the lookup of the idempotency key");
-        } else if (connection.getLossTracker().hasRecordedLossSince(binding.startNanos)) {
+        } else if (connection.getLossTracker().hasRecordedLossSince(binding.startNanos)
+                || connection.getLossProgress(binding.partition).timeline()
+                        != binding.startProgress.appliedTimeline()) {
             sendRefusal(
                     connection,
                     binding.requestId,
                     ErrorCode.NO_QUORUM,
                     "data loss was accepted during the lookup of the idempotency key");
         } else if (!connection.isClosed()) {
-            ByteWriter frame = new ByteWriter();
-            (binding.check == Check.LOST_BINDING ? FrameType.DECIDE : FrameType.BIND).beginFrame(frame);
-            frame.writeVarLong(binding.requestId)
-                    .writeVarLong(binding.partition)
-                    .writeVarLong(remainingMillis)
-                    .writeBytes(binding.body);
-            ByteReader request = new ByteReader(frame.getArray(), Integer.BYTES, frame.getSize() - Integer.BYTES);
+            ByteReader request = encodeCheckedRequest(binding, remainingMillis);
             if (keptPosition == null) {
                 connection.dispatchRequest(request, binding.check != Check.QUOTED_SPELLING);
             } else {
                 connection.restoreBinding(request, keptPosition);
             }
         }
+    }
+
+    private static ByteReader encodeCheckedRequest(Binding binding, long remainingMillis) {
+        long fenceCount = binding.startProgress.fenceCount();
+        FrameType decisionType = fenceCount == 0 ? FrameType.DECIDE : FrameType.CHECKED_DECIDE;
+        FrameType type = binding.check == Check.LOST_BINDING ? decisionType : FrameType.BIND;
+        ByteWriter frame = new ByteWriter();
+        type.beginFrame(frame);
+        frame.writeVarLong(binding.requestId).writeVarLong(binding.partition).writeVarLong(remainingMillis);
+        if (type == FrameType.CHECKED_DECIDE) {
+            frame.writeVarLong(fenceCount);
+        }
+        frame.writeBytes(binding.body);
+        return new ByteReader(frame.getArray(), Integer.BYTES, frame.getSize() - Integer.BYTES);
     }
 
     private static void sendRefusal(

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.shard;
 
+import com.nivaro.velocity.engine.LossProgress;
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.engine.context.AcceptedLossTracker;
 import com.nivaro.velocity.engine.host.ClientSession;
@@ -291,6 +292,10 @@ final class ClientConnection extends FrameHandler implements ClientSession {
 
     AcceptedLossTracker getLossTracker() {
         return shard.getLossTracker();
+    }
+
+    LossProgress getLossProgress(int partition) {
+        return shard.getLossProgress(partition);
     }
 
     private boolean mayHaveLostBindings() {

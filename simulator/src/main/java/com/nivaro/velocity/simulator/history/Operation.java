@@ -94,6 +94,14 @@ public sealed interface Operation {
         }
     }
 
+    /** What a node sends to the partition of {@code key} before it searches for kept outcomes. */
+    record FenceDecisions(String key) implements Operation {
+        @Override
+        public String getRoutingKey() {
+            return key;
+        }
+    }
+
     /** The operator command for the partition of {@code key}. */
     record AcceptDataLoss(String key) implements Operation {
         @Override

@@ -16,6 +16,7 @@ import com.nivaro.velocity.simulator.history.Operation.Bind;
 import com.nivaro.velocity.simulator.history.Operation.Bounds;
 import com.nivaro.velocity.simulator.history.Operation.ExcludingAppend;
 import com.nivaro.velocity.simulator.history.Operation.ExpiringAppend;
+import com.nivaro.velocity.simulator.history.Operation.FenceDecisions;
 import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
 import com.nivaro.velocity.simulator.history.Operation.ReadEvent;
 import com.nivaro.velocity.simulator.history.Operation.Refund;
@@ -84,6 +85,7 @@ public final class WireFormat {
             case Refund _ -> FrameType.DECIDE;
             case ReadAggregates _ -> FrameType.READ_AGGREGATES;
             case ReadEvent _ -> FrameType.READ_EVENT;
+            case FenceDecisions _ -> FrameType.FENCE_DECISIONS;
             case AcceptDataLoss _ -> FrameType.ACCEPT_DATA_LOSS;
         };
         ByteWriter writer = new ByteWriter();
@@ -110,7 +112,7 @@ public final class WireFormat {
                 PackedText.write(writeBounds(read.bounds(), writer).writeVarLong(STREAM), formatIdentity(read.id()));
                 PackedText.write(writer, read.card());
             }
-            case AcceptDataLoss _ -> {}
+            case AcceptDataLoss _, FenceDecisions _ -> {}
         }
         writer.endLengthPrefix(prefixOffset);
         return writer.toByteArray();
@@ -139,7 +141,7 @@ public final class WireFormat {
             case ReadEvent _ ->
                 new EventLookup(
                         readHeader(partition, reader), reader.readBoolean() ? readEvent(partition, reader) : null);
-            case AcceptDataLoss _ -> new Done();
+            case AcceptDataLoss _, FenceDecisions _ -> new Done();
         };
         reader.requireEnd();
         return response;

@@ -184,7 +184,7 @@ public final class Request<T> extends ClientFuture<T> {
     /** Returns whether the call of this request makes one like it for every partition. */
     public boolean isSentToEveryPartition() {
         return switch (type) {
-            case READ_OUTCOME_FEED, MARK_HISTORY, READ_SCHEMA_PROGRESS, ACCEPT_RESTORE -> true;
+            case READ_OUTCOME_FEED, MARK_HISTORY, READ_SCHEMA_PROGRESS, ACCEPT_RESTORE, FENCE_DECISIONS -> true;
             default -> false;
         };
     }

@@ -1,0 +1,41 @@
+package com.nivaro.velocity.client;
+
+import com.nivaro.velocity.client.internal.call.Call;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Precedes a new binding if accepted data loss may have taken one of the quoted spelling. The node of the unquoted
+ * spelling may not know of that loss, so a {@code BIND} of the quoted one starts the search for kept outcomes. See {@code
+ * journal/lost-quoted-binding.md}.
+ */
+final class LostQuotedBindingCheck {
+    private LostQuotedBindingCheck() {}
+
+    /** At the first feature level, a node of release 0.2.0 would store the quoted binding. */
+    static boolean isNeeded(DecisionCalls.Binding quotedBinding) {
+        return quotedBinding.keyPartition().isEmpty() && quotedBinding.mayFollowLoss() && quotedBinding.isSecondLevel();
+    }
+
+    /** Fails with {@link ErrorCode#IDENTITY_CONFLICT} if {@code unquotedKey} is unbound, and has an outcome for another target. */
+    static CompletableFuture<Boolean> checkKey(
+            Call call, String unquotedKey, Supplier<CompletableFuture<?>> quotedBinder) {
+        return DecisionCalls.isBound(call, unquotedKey)
+                .thenCompose(isBound -> isBound
+                        ? CompletableFuture.completedFuture(true)
+                        : quotedBinder
+                                .get()
+                                .thenApply(answer -> true)
+                                .exceptionallyCompose(LostQuotedBindingCheck::acceptNewKey));
+    }
+
+    /** A quoted key without an outcome is refused as invalid. The next step repeats any other cause of that error. */
+    private static CompletableFuture<Boolean> acceptNewKey(Throwable failure) {
+        return Futures.unwrapFailure(failure) instanceof VelocityException refusal
+                        && refusal.getCode() == ErrorCode.INVALID_INPUT
+                ? CompletableFuture.completedFuture(true)
+                : CompletableFuture.failedFuture(failure);
+    }
+}

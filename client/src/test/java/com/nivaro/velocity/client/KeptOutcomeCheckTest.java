@@ -1,0 +1,80 @@
+package com.nivaro.velocity.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nivaro.velocity.client.internal.call.FencingBarrier;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.MonotonicClock;
+import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.Timelines;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** The requests of a node before it binds a key in a partition that has accepted data loss. */
+class KeptOutcomeCheckTest extends FakeClusterFixture {
+    private static final int NO_PARTITION = -1;
+
+    private final FencingBarrier barrier = new FencingBarrier();
+    private final List<FakeRequest> requests = new CopyOnWriteArrayList<>();
+
+    @Test
+    void fencesEveryPartitionOnceForEachLoss() {
+        assertThat(cluster.layout.findPartition("r1")).isNotEqualTo(cluster.layout.findPartition("r2"));
+        for (long timeline : List.of(2L, 3L)) {
+            for (String key : List.of("r1", "r2")) {
+                checkKey(key, timeline, NO_PARTITION);
+                assertThat(listPartitions(FrameType.FENCE_DECISIONS)).hasSize(FakeCluster.PARTITION_COUNT);
+
+                checkKey(key, timeline, NO_PARTITION);
+                assertThat(listPartitions(FrameType.FENCE_DECISIONS)).isEmpty();
+                assertThat(listPartitions(FrameType.READ_OUTCOME)).hasSize(FakeCluster.PARTITION_COUNT);
+            }
+        }
+    }
+
+    @Test
+    void readsNoOutcomeUntilEveryFenceIsCommitted() {
+        assertThatThrownBy(() -> checkKey("r1", 1, 4)).hasCauseInstanceOf(VelocityException.class);
+        assertThat(listPartitions(FrameType.READ_OUTCOME)).isEmpty();
+
+        checkKey("r1", 1, NO_PARTITION);
+        assertThat(listPartitions(FrameType.FENCE_DECISIONS)).containsExactly(4);
+    }
+
+    private void checkKey(String key, long timeline, int refusingPartition) {
+        int lostPartition = cluster.layout.findPartition(key);
+        requests.clear();
+        cluster.handler = request -> {
+            requests.add(request);
+            if (request.type() != FrameType.FENCE_DECISIONS) {
+                long epoch = request.partition() == lostPartition ? timeline * Timelines.EPOCHS_PER_TIMELINE : 1;
+                request.answerRead(epoch, writer -> writer.writeBoolean(false));
+            } else if (request.partition() == refusingPartition) {
+                request.refuse(ErrorCode.INCOMPATIBLE);
+            } else {
+                request.answer(writer -> {});
+            }
+        };
+        ByteWriter body = new ByteWriter().writeVarLong(0).writeVarLong(0);
+        PackedText.write(body, key);
+        PackedText.write(body, "4000");
+        long deadlineNanos = MonotonicClock.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+        new RequestRouter(client)
+                .checkKeptOutcomes(body.toByteArray(), barrier, 0, deadlineNanos)
+                .join();
+    }
+
+    private List<Integer> listPartitions(FrameType type) {
+        return requests.stream()
+                .filter(request -> request.type() == type)
+                .map(FakeRequest::partition)
+                .distinct()
+                .toList();
+    }
+}
