@@ -61,6 +61,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final BufferBudget budget;
     private final boolean requiresTls;
     private final InputDelayTracker delayTracker;
+    private final ReceiveQueueTracker queueTracker;
 
     /** Decoded messages, and the end of the input, that wait for the current response. */
     private final Queue<WaitingMessage> waitingMessages = new ArrayDeque<>();
@@ -70,6 +71,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private ByteWriter body = new ByteWriter(0);
     private long countedBytes;
+
+    /** The longest wait of any part of the request. The time that the caller takes to send them does not count. */
+    private long requestDelayNanos;
 
     /** Closes the connection if a large body or response is still in transit; null while there is none. */
     private @Nullable Future<?> transferTimer;
@@ -83,11 +87,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private boolean receivingBody;
     private boolean keepAlive = true;
 
-    HttpConnection(ApiHandler api, BufferBudget budget, boolean requiresTls, EventLoop loop) {
+    HttpConnection(
+            ApiHandler api,
+            BufferBudget budget,
+            boolean requiresTls,
+            EventLoop loop,
+            PollClock pollClock,
+            ReceiveQueueTracker queueTracker) {
+        this.queueTracker = queueTracker;
         this.api = api;
         this.budget = budget;
         this.requiresTls = requiresTls;
-        delayTracker = new InputDelayTracker(MonotonicClock::nanoTime, task -> {
+        delayTracker = new InputDelayTracker(pollClock::getEarliestArrivalNanos, task -> {
             if (!loop.isShutdown()) {
                 loop.schedule(task, 0, TimeUnit.NANOSECONDS);
             }
@@ -105,7 +116,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext context, Object message) {
         delayTracker.recordInput();
         long nowNanos = MonotonicClock.nanoTime();
-        long arrivalNanos = nowNanos - delayTracker.getMaxDelayNanos(nowNanos);
+        long arrivalNanos = nowNanos - queueTracker.limitDelayNanos(delayTracker.getMaxDelayNanos(nowNanos), nowNanos);
         if (responding || !waitingMessages.isEmpty()) {
             waitingMessages.add(new WaitingMessage(message, arrivalNanos));
             context.channel().config().setAutoRead(false);
@@ -153,7 +164,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void receiveMessage(ChannelHandlerContext context, Object message, long arrivalNanos) {
-        context.channel().attr(ProcessPauses.ARRIVAL_NANOS).set(arrivalNanos);
+        requestDelayNanos = Math.max(
+                message instanceof HttpRequest ? 0 : requestDelayNanos, MonotonicClock.nanoTime() - arrivalNanos);
         try {
             if (!(message instanceof HttpObject part) || !context.channel().isActive()) {
                 context.close();
@@ -243,6 +255,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void executeRequest(ChannelHandlerContext context, HttpRequest head) {
         cancelTransferTimer();
+        context.channel().attr(ProcessPauses.ARRIVAL_NANOS).set(MonotonicClock.nanoTime() - requestDelayNanos);
         executing = true;
         responding = true;
         // Rendering happens on this connection's thread, to keep it off the client's single I/O thread.

@@ -14,6 +14,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -21,7 +22,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -194,6 +197,7 @@ public final class HttpGateway implements AutoCloseable {
         private final BufferBudget budget;
         private final @Nullable NodeTls tls;
         private final AtomicLong longLineBytes = new AtomicLong();
+        private final Map<EventLoop, PollClock> pollClocks = new ConcurrentHashMap<>();
 
         ConnectionInitializer(ApiHandler api, BufferBudget budget, @Nullable NodeTls tls) {
             this.api = api;
@@ -203,6 +207,9 @@ public final class HttpGateway implements AutoCloseable {
 
         @Override
         protected void initChannel(Channel channel) {
+            PollClock pollClock = pollClocks.computeIfAbsent(channel.eventLoop(), PollClock::new);
+            var queueTracker = new ReceiveQueueTracker();
+            channel.pipeline().addLast(queueTracker);
             if (tls != null) {
                 channel.pipeline().addLast(tls.createHttpHandler());
             }
@@ -211,7 +218,7 @@ public final class HttpGateway implements AutoCloseable {
                             // Input does not count as activity, so a caller cannot keep a connection by sending slowly.
                             new IdleStateHandler(0, IDLE_TIMEOUT_SECONDS, 0),
                             new LongLineDecoder(longLineBytes),
-                            new HttpConnection(api, budget, tls != null, channel.eventLoop()));
+                            new HttpConnection(api, budget, tls != null, channel.eventLoop(), pollClock, queueTracker));
         }
     }
 }

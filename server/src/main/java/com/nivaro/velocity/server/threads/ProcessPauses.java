@@ -63,6 +63,11 @@ public final class ProcessPauses {
         return remaining;
     }
 
+    /** Returns for how long input that is read at {@code nowNanos} may have waited in a pause. */
+    public static long getMaxDelayNanos(long nowNanos) {
+        return DETECTOR.getMaxDelayNanos(nowNanos);
+    }
+
     private static void recordActivity() {
         long nowNanos = MonotonicClock.nanoTime();
         DETECTOR.recordActivity(nowNanos, nowNanos + INTERVAL_NANOS);

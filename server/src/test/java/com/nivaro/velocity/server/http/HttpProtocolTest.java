@@ -16,6 +16,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,7 +29,11 @@ class HttpProtocolTest {
     private static final String EVENTS = "/v1/streams/s/events";
     private static final long BUDGET_BYTES = 100_000;
     private static final int MAX_CONNECTION_COUNT = 16;
+    private static final String SHORT_WRITE =
+            RawHttpConnection.formatRequest("POST", EVENTS + "?timeout_ms=600", "{\"id\":\"e\",\"fields\":{}}");
+    private static final String LONG_WRITE = SHORT_WRITE.replace("timeout_ms=600", "timeout_ms=2000");
 
+    private final ReentrantLock readinessLock = new ReentrantLock();
     private final BufferBudget gatewayBudget = new BufferBudget(BUDGET_BYTES, Duration.ofSeconds(60));
     private ServerSocket silentNode;
     private NodeSecurity security;
@@ -44,7 +51,14 @@ class HttpProtocolTest {
                 null,
                 security,
                 new MetricsRegistry(),
-                () -> true,
+                () -> {
+                    readinessLock.lock();
+                    try {
+                        return true;
+                    } finally {
+                        readinessLock.unlock();
+                    }
+                },
                 new HttpGateway.Limits(gatewayBudget, MAX_CONNECTION_COUNT));
         http = new RawHttpConnection(gateway.getAddress().getPort());
     }
@@ -191,12 +205,11 @@ class HttpProtocolTest {
     /** The first write waits decoded, and the second in the socket. */
     @Test
     void refusesPipelinedWritesAfterTheirTimeoutAlthoughInputContinues() throws IOException, InterruptedException {
-        String write =
-                RawHttpConnection.formatRequest("POST", EVENTS + "?timeout_ms=600", "{\"id\":\"e\",\"fields\":{}}");
-        http.send(RawHttpConnection.formatRequest("GET", "/v1/streams/s/keys/card/c?timeout_ms=1500", "") + write);
+        http.send(
+                RawHttpConnection.formatRequest("GET", "/v1/streams/s/keys/card/c?timeout_ms=1500", "") + SHORT_WRITE);
         for (int index = 0; index < 20; index++) {
             Thread.sleep(100);
-            http.send(index == 0 ? write : RawHttpConnection.formatRequest("GET", "/healthz", ""));
+            http.send(index == 0 ? SHORT_WRITE : RawHttpConnection.formatRequest("GET", "/healthz", ""));
         }
 
         http.readResponse();
@@ -206,6 +219,65 @@ class HttpProtocolTest {
         for (int index = 1; index < 20; index++) {
             http.readResponse().requireOk();
         }
+    }
+
+    @Test
+    void refusesAWriteWhoseFirstPartWaitedForABlockedThread() throws IOException, InterruptedException {
+        // Connections are assigned to 1 to 4 threads in turn, so the twelfth after this one shares its thread.
+        http.get("/healthz").requireOk();
+        for (int index = 1; index < 12; index++) {
+            try (var other = new RawHttpConnection(gateway.getAddress().getPort())) {
+                other.get("/healthz").requireOk();
+            }
+        }
+        try (var probe = new RawHttpConnection(gateway.getAddress().getPort())) {
+            readinessLock.lock();
+            try {
+                probe.send(RawHttpConnection.formatRequest("GET", "/readyz", ""));
+                InProcessCluster.waitUntil("the thread is blocked", readinessLock::hasQueuedThreads);
+                http.send(SHORT_WRITE.substring(0, SHORT_WRITE.length() - 1));
+                Thread.sleep(800);
+            } finally {
+                readinessLock.unlock();
+            }
+            probe.readResponse();
+        }
+        Thread.sleep(300);
+        http.send("}");
+
+        http.readResponse().requireProblem(429, "overloaded", "paused or busy");
+    }
+
+    @Test
+    void chargesNoUploadTimeToAWrite() throws IOException, InterruptedException {
+        http.send(LONG_WRITE.substring(0, LONG_WRITE.length() - 1));
+        Thread.sleep(2200);
+        http.send("}");
+
+        assertThat(http.readResponse().status()).isEqualTo(503);
+    }
+
+    @Test
+    void chargesAWriteOnlyItsOwnWaitInAPipelineThatIsNeverEmpty() throws Exception {
+        String read =
+                RawHttpConnection.formatRequest("GET", "/v1/streams/s/keys/card/c?timeout_ms=30", " ".repeat(50_000));
+        int readCount = 100;
+        var permits = new Semaphore(6);
+        var sender = new FutureTask<Void>(() -> {
+            for (int index = 0; index <= readCount; index++) {
+                permits.acquire();
+                http.send(index < readCount ? read : LONG_WRITE);
+            }
+            return null;
+        });
+        Thread.ofVirtual().start(sender);
+        for (int index = 0; index < readCount; index++) {
+            assertThat(http.readResponse().status()).isEqualTo(503);
+            permits.release();
+        }
+        sender.get();
+
+        assertThat(http.readResponse().status()).isEqualTo(503);
     }
 
     @Test
