@@ -88,3 +88,19 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="VelocityKafkaRecordsRejected"})
         eval_time: 45m
         exp_samples: [{labels: '{instance="c2"}', value: 1}]
+  # Moves finish for 40 minutes, and then stall. The start of n2 has found damage.
+  - interval: 1m
+    input_series:
+      - {series: 'velocity_moves_running{instance="n1"}', values: 1x80}
+      - {series: 'velocity_layout_version{instance="n1"}', values: 0+1x40 40x40}
+      - {series: 'velocity_start_found_damage{instance="n2"}', values: 1x59 0x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 0m
+        exp_samples: [{labels: '{alertname="VelocityReplicaDamaged"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 68m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 71m
+        exp_samples: [{labels: '{alertname="VelocityMoveStalled"}', value: 1}]

@@ -106,7 +106,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has changes in memory, and has finished no checkpoint in 15 minutes."
       - alert: VelocityReplicaDamaged
-        expr: velocity_damaged_replicas > 0 or increase(velocity_rebuilt_replicas_total[1h]) > 0
+        expr: velocity_damaged_replicas > 0 or velocity_start_found_damage > 0 or increase(velocity_rebuilt_replicas_total[1h]) > 0
         labels: {severity: warning}
         annotations:
           summary: "Damaged files were found on {{ $labels.instance }}."
@@ -116,8 +116,7 @@ groups:
         annotations:
           summary: "The state of a replica on {{ $labels.instance }} has differed from another's."
       - alert: VelocityMoveStalled
-        expr: velocity_moves_running > 0 and changes(velocity_layout_version[30m]) == 0
-        for: 30m
+        expr: velocity_moves_running > 0 and velocity_moves_running offset 30m > 0 and changes(velocity_layout_version[30m]) == 0
         labels: {severity: warning}
         annotations:
           summary: "No move has finished in 30 minutes."

@@ -116,6 +116,24 @@ final class NodeCertificateTest {
         Files.copy(authority.getKeyFile(name), authority.getKeyFile("installed"), REPLACE_EXISTING);
     }
 
+    @Test
+    void reportsTheExpiryOfTheRootBehindATrustedIntermediateCa() throws IOException {
+        var issuer = new LocalAuthority(Files.createDirectory(directory.resolve("intermediate")));
+        Path rootFile = issuer.getCertificateFile("root");
+        runKeytool(issuer, "root", "-genkeypair -keyalg EC -dname CN=root -ext bc:c -validity 10");
+        runKeytool(issuer, "ca", "-genkeypair -keyalg EC -dname CN=intermediate -ext bc:c -validity 365 -signer root");
+        runKeytool(issuer, "root", "-exportcert -rfc", "-file", rootFile.toString());
+        runKeytool(issuer, "ca", "-exportcert -rfc", "-file", issuer.getCaFile().toString());
+        issuer.issueCertificate("node", "127.0.0.1");
+        Path caFile = Files.writeString(
+                directory.resolve("chain.pem"), Files.readString(issuer.getCaFile()) + Files.readString(rootFile));
+
+        var files = new TlsFiles(issuer.getCertificateFile("node"), issuer.getKeyFile("node"), caFile);
+        try (NodeTls tls = new NodeTls(files, "127.0.0.1")) {
+            assertThat(tls.getRemainingValidity()).isBetween(Duration.ofDays(9), Duration.ofDays(10));
+        }
+    }
+
     /** As replication and the clients inside a node do. */
     private static void connectEngine(String peerCertificateName) {
         SSLEngine serverEngine = authority.createSslContext(peerCertificateName).createSSLEngine();

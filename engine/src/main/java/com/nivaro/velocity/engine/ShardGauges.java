@@ -12,6 +12,7 @@ public record ShardGauges(List<Replica> replicas, long clockSkewMillis) {
     /** One replica. {@code secondaryStalenessMillis} is like the staleness in {@code status}, for secondary keys. */
     public record Replica(
             ShardStatus.Replica status,
+            boolean refusesWrites,
             long secondaryStalenessMillis,
             long keyCount,
             long outboxBytes,

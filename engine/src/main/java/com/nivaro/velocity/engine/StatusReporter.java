@@ -118,8 +118,12 @@ final class StatusReporter {
 
     private ShardGauges.Replica getGauges(Replica replica, long nowNanos) {
         PartitionState state = replica.getState();
+        ShardStatus.Replica status = getStatus(replica, nowNanos);
         return new ShardGauges.Replica(
-                getStatus(replica, nowNanos),
+                status,
+                status.problem().startsWith("refuses writes")
+                        || (replica.getRaft().isOwner()
+                                && context.clockSampler().findRefusalProblem(state) != null),
                 computeStalenessMillis(replica.getReads().getSecondaryFreshInstantNanos(), nowNanos),
                 state.getKeyCount(),
                 state.getOutboxBytes(),

@@ -39,6 +39,7 @@ import com.nivaro.velocity.server.storage.FilterLoader;
 import com.nivaro.velocity.server.storage.MetadataFile;
 import com.nivaro.velocity.server.storage.NodeRecovery;
 import com.nivaro.velocity.server.storage.NodeRecovery.Checkpoints;
+import com.nivaro.velocity.server.storage.StartDamage;
 import com.nivaro.velocity.server.storage.StorageThreads;
 import com.nivaro.velocity.server.threads.NodeThreads;
 import com.nivaro.velocity.server.threads.PeriodicTask;
@@ -240,6 +241,7 @@ public final class Node implements AutoCloseable {
         register(new MetadataDiscovery(context, metadata::offerState)).startPolling();
         monitor.addCounterSource(
                 register(new BackgroundScrub(config, checkpoints.partitions(), storage.getScheduler()))::addCounters);
+        monitor.addCounterSource(new StartDamage(log, checkpoints.partitions().values())::addCounters);
         monitor.addCounterSource(transfers::addCounters);
         monitor.addCounterSource(storage::addCounters);
         monitor.addCounterSource(filters::addCounters);

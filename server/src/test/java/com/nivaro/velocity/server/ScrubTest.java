@@ -16,6 +16,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bytes that change on disk while a node runs. */
 @Tag("extended")
@@ -58,6 +60,37 @@ final class ScrubTest {
                                 .getLong("count_5m"))
                         .isEqualTo(EVENT_COUNT);
                 assertThat(getCounter(client, "damaged_replica_count")).isZero();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsDamageThatAStartHasFound(boolean damagesLog) throws IOException {
+        try (InProcessCluster cluster = new InProcessCluster(directory, "")) {
+            cluster.startAllNodes();
+            try (VelocityClient client = cluster.connectClient()) {
+                IntStream.range(0, 20).forEach(number -> client.append(STREAM, createEvent(number)));
+                client.checkpoint();
+                cluster.stopNode(1);
+                cluster.startNode(1);
+                waitUntil("node 1 answers", () -> getCounter(client, "scrubbed_bytes") >= 0);
+                assertThat(getCounter(client, "start_found_damage")).isNotPositive();
+
+                cluster.stopNode(1);
+                if (damagesLog) {
+                    try (Stream<Path> files = Files.list(directory.resolve("data-1/wal"))) {
+                        for (Path file : files.filter(path -> path.toFile().length() > 4096)
+                                .toList()) {
+                            flipBit(file);
+                        }
+                    }
+                } else {
+                    flipBit(findFile("glob:**/partition-0/**{manifest,MANIFEST}*"));
+                }
+                cluster.startNode(1);
+
+                waitUntil("the damage is reported", () -> getCounter(client, "start_found_damage") == 1);
             }
         }
     }

@@ -75,10 +75,12 @@ class ClockScenariosTest {
             assertRefusedForTime(createTimedCharge());
         }
         assertThat(listProblems()).anyMatch(problem -> problem.contains("clocks disagree"));
+        assertThat(getNode(scenario.getOwnerId(0)).reportsRefusedWrites()).isTrue();
 
         getNode(3).setClockOffsetMillis(0);
         getNode(3).start();
         scenario.runForMillis(1_000);
+        assertThat(scenario.cluster.getNodes()).noneMatch(SimulatedNode::reportsRefusedWrites);
         assertThat(readCard(1).aggregates().isTimeUncertain()).isFalse();
         auditHistory();
     }

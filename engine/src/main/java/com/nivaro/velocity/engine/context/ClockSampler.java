@@ -95,13 +95,19 @@ public final class ClockSampler {
         return ageNanos > 3 * INTERVAL_NANOS ? ageNanos - INTERVAL_NANOS : 0;
     }
 
-    /** Returns what an operator must know about the clocks and the log time of a replica, or null. */
-    public @Nullable String findProblem(PartitionState state) {
+    /** Returns why an owner with {@code state} refuses writes that depend on the current time, or null. */
+    public @Nullable String findRefusalProblem(PartitionState state) {
         String problem = clock.findProblem(state.getLogTime());
         if (problem == null && clock.isKnown() && state.getTimeSteps().hasExpired(clock.getTimeMillis())) {
             return "events with the current time are refused as expired, because the clocks were ahead for longer than"
                     + " a retention";
         }
+        return problem;
+    }
+
+    /** Returns what an operator must know about the clocks and the log time of a replica, or null. */
+    public @Nullable String findProblem(PartitionState state) {
+        String problem = findRefusalProblem(state);
         return problem == null && state.getRewindCompletionTime() > Math.max(state.getLogTime(), clock.getTimeMillis())
                 ? "log time was set back, so aggregates are incomplete until their windows have passed the events that they lost"
                 : problem;

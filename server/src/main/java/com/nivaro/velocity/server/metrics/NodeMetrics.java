@@ -224,6 +224,10 @@ public final class NodeMetrics {
                 "velocity_damaged_replicas",
                 "Replicas in which the scrub has found damage.",
                 counter.applyAsLong("damaged_replica_count"));
+        builder.addGauge(
+                "velocity_start_found_damage",
+                "1 for an hour after a start that found a damaged manifest or write-ahead log.",
+                counter.applyAsLong("start_found_damage"));
         builder.addCounter(
                 "velocity_rebuilt_replicas",
                 "Damaged replicas that were copied again.",

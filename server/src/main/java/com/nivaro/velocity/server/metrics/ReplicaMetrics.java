@@ -33,7 +33,7 @@ final class ReplicaMetrics {
                 "velocity_replica_refuses_writes",
                 "1 if this node owns the partition and refuses its writes.",
                 replicas,
-                replica -> replica.status().problem().startsWith("refuses writes") ? 1 : 0);
+                replica -> replica.refusesWrites() ? 1 : 0);
         builder.addIntegerGauges(
                 "velocity_replica_epoch",
                 "The partition's epoch, which rises with each election.",

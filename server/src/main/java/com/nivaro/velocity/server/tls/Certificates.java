@@ -104,7 +104,13 @@ final class Certificates {
     static Instant findExpiry(X509Certificate[] chain, X509Certificate[] authorities) {
         Stream<Instant> issuerExpiry = Arrays.stream(authorities)
                 .filter(authority -> isIssuedBy(chain[chain.length - 1], authority))
-                .map(authority -> authority.getNotAfter().toInstant())
+                .map(authority -> findExpiry(
+                        new X509Certificate[] {authority},
+                        // Excluding the subject ends the search at a root, and in a cycle of cross-signed CAs.
+                        Arrays.stream(authorities)
+                                .filter(other ->
+                                        !other.getSubjectX500Principal().equals(authority.getSubjectX500Principal()))
+                                .toArray(X509Certificate[]::new)))
                 .max(Comparator.naturalOrder())
                 .stream();
         return Stream.concat(

@@ -167,6 +167,12 @@ public final class SimulatedNode {
         return getOutboxBytes(_ -> true);
     }
 
+    public boolean reportsRefusedWrites() {
+        return shards.stream()
+                .flatMap(shard -> shard.getShard().getGauges().replicas().stream())
+                .anyMatch(ShardGauges.Replica::refusesWrites);
+    }
+
     public long getOutboxBytes(IntPredicate includesPartition) {
         return shards.stream()
                 .flatMap(shard -> shard.getShard().getGauges().replicas().stream())

@@ -59,6 +59,8 @@ final class WalRecovery {
     private @Nullable GroupHeader lastGroup;
     private boolean damagedAfterPreamble;
 
+    private boolean hasFoundDamage;
+
     /** Cleared for the rest of a segment by a failed read, so that one bad sector hides no intact group. */
     private boolean readsAhead;
 
@@ -94,6 +96,7 @@ final class WalRecovery {
                 }
                 if (offset != expectedOffset) {
                     LOGGER.warn("{} is damaged from offset {} to {}", segment.path(), expectedOffset, offset);
+                    hasFoundDamage = true;
                     damagedAfterPreamble = true;
                 } else if (offset == 0) {
                     damagedAfterPreamble = false;
@@ -107,6 +110,7 @@ final class WalRecovery {
                 throw failure;
             }
             LOGGER.warn("cannot open or sync {}: {}", segment.path(), failure.toString());
+            hasFoundDamage = true;
             damagedAfterPreamble = true;
         }
         return expectedOffset > 0;
@@ -119,6 +123,10 @@ final class WalRecovery {
 
     void retainDetachedLog(int partition) {
         Objects.requireNonNull(scans.get(partition)).retainsDetachedLog = true;
+    }
+
+    boolean hasFoundDamage() {
+        return hasFoundDamage;
     }
 
     long getLastSequence() {
@@ -198,6 +206,7 @@ final class WalRecovery {
                 return applyGroup(reader, segment, offset);
             }
             LOGGER.warn("cannot read {} at offset {}: {}", segment.path(), offset, exception.toString());
+            hasFoundDamage = true;
             // Unlike a torn tail, an unreadable one may hold acknowledged writes.
             damagedAfterPreamble = true;
             return 0;

@@ -29,6 +29,7 @@ public final class WriteAheadLog implements AutoCloseable {
     private final EntryReader reader;
     private final ExecutorService writerThread;
     private final ExecutorService maintenanceThread;
+    private final boolean wasDamaged;
     private volatile boolean closed;
 
     private interface IoTask {
@@ -44,6 +45,7 @@ public final class WriteAheadLog implements AutoCloseable {
         marker = MarkerFile.open(scan.options.markerPath());
         recoveredLogs = new ConcurrentHashMap<>(recovery.completeRecovery(marker));
         indexes = recovery.getIndexes();
+        wasDamaged = recovery.hasFoundDamage();
         segments = new SegmentManager(scan.options, scan.pool, scan.usedSegments, indexes.values());
         writer = new GroupWriter(segments, indexes, marker, recovery.getLastSequence());
         commitLoop = new CommitLoop(writer);
@@ -78,6 +80,11 @@ public final class WriteAheadLog implements AutoCloseable {
             throw new IllegalStateException("partition=%s is already in the log".formatted(partition));
         }
         return copyEvidence.annotateLog(new RecoveredLog(new byte[0], List.of(), RecoveredLog.Condition.LOST));
+    }
+
+    /** Returns whether recovery found a damaged or unreadable range. */
+    public boolean wasDamaged() {
+        return wasDamaged;
     }
 
     /** Returns what recovery found for {@code partition}, once. */
