@@ -10,6 +10,7 @@ import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.server.network.ChannelStreams;
 import com.nivaro.velocity.server.network.peer.NodeHello;
 import com.nivaro.velocity.server.network.peer.NodeSocket;
+import com.nivaro.velocity.server.threads.PeriodicTask;
 import com.nivaro.velocity.storage.backup.BackupDirectory;
 import com.nivaro.velocity.storage.backup.BackupReceiver;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
@@ -28,6 +29,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /** Copies the files that the nodes retain for one ticket: the nodes in parallel, and their partitions in turn. */
@@ -58,13 +60,19 @@ final class BackupDownload {
     }
 
     /** Returns the result of each partition. If a node fails the others finish, so that a retry has less to copy. */
-    List<BackupReceiver.Result> downloadFiles(Runnable progressListener) throws IOException, InterruptedException {
+    List<BackupReceiver.Result> downloadFiles(Duration keepAliveInterval, Runnable progressListener)
+            throws IOException, InterruptedException {
         EventLoopGroup loops = NettyTransport.createEventLoopGroup(
                 Math.min(partitionsByNode.size(), Runtime.getRuntime().availableProcessors()),
                 new DefaultThreadFactory("backup", true),
                 MonotonicClock::nanoTime);
         ExecutorService pool = Executors.newCachedThreadPool();
+        ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(partitionsByNode.size());
         try {
+            partitionsByNode
+                    .keySet()
+                    .forEach(node -> PeriodicTask.scheduleTask(
+                            scheduler, () -> sendKeepAlive(loops, node), keepAliveInterval, keepAliveInterval));
             List<Future<?>> tasks = new ArrayList<>();
             partitionsByNode.forEach(
                     (node, partitions) -> tasks.add(pool.submit(() -> downloadPartitions(loops, node, partitions))));
@@ -76,7 +84,9 @@ final class BackupDownload {
             return List.copyOf(resultByPartition.values());
         } finally {
             pool.shutdownNow();
+            scheduler.shutdownNow();
             pool.close();
+            scheduler.close();
             loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
         }
     }
@@ -93,17 +103,30 @@ final class BackupDownload {
                 .sum();
     }
 
+    /** The node gets no other input while a partition is verified. */
+    private void sendKeepAlive(EventLoopGroup loops, NodeAddress node) {
+        try (ChannelStreams streams = ChannelStreams.connect(loops, node, options.tls())) {
+            sendHello(streams, BackupServer.KEEP_ALIVE_PARTITION);
+        } catch (IOException | MalformedDataException _) {
+            // Release 0.2.0 refuses it. The download reports any other failure of the node.
+        }
+    }
+
+    private void sendHello(ChannelStreams streams, int partition) throws IOException {
+        ByteWriter hello = new ByteWriter();
+        int prefixOffset = FrameType.HELLO.beginFrame(hello);
+        new Hello(Hello.Role.BACKUP, 0).write(hello);
+        ticket.write(hello).writeVarLong(partition).endLengthPrefix(prefixOffset);
+        streams.getOutput().write(hello.toByteArray());
+        NodeHello.requireAcceptance(NodeSocket.readFrame(streams.getInput(), NodeHello.MAX_FRAME_BYTES));
+    }
+
     private NodeAddress downloadPartitions(EventLoopGroup loops, NodeAddress node, List<Integer> partitions)
             throws IOException {
         BackupReceiver receiver = Objects.requireNonNull(receiverByNode.get(node));
         for (int partition : partitions) {
             try (ChannelStreams streams = ChannelStreams.connect(loops, node, options.tls())) {
-                ByteWriter hello = new ByteWriter();
-                int prefixOffset = FrameType.HELLO.beginFrame(hello);
-                new Hello(Hello.Role.BACKUP, 0).write(hello);
-                ticket.write(hello).writeVarLong(partition).endLengthPrefix(prefixOffset);
-                streams.getOutput().write(hello.toByteArray());
-                NodeHello.requireAcceptance(NodeSocket.readFrame(streams.getInput(), NodeHello.MAX_FRAME_BYTES));
+                sendHello(streams, partition);
                 resultByPartition.put(
                         partition, receiver.receivePartition(partition, streams.getInput(), streams.getOutput()));
             } catch (IOException | MalformedDataException failure) {

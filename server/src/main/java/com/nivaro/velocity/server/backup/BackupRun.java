@@ -42,6 +42,7 @@ public final class BackupRun {
     private static final int MAX_ATTEMPT_COUNT = 5;
     private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(500);
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofMinutes(1);
 
     /** Doubles after each timeout, so that a hung source is left soon, and a slow cluster still completes. */
     private static final Duration FIRST_STEP_TIMEOUT = Duration.ofSeconds(15);
@@ -85,7 +86,8 @@ public final class BackupRun {
     public Result takeBackup() throws IOException, InterruptedException {
         try (var _ = target.lockDirectory()) {
             requireSameCluster();
-            for (int attemptNumber = 1; ; attemptNumber++) {
+            int failureCount = 0;
+            while (true) {
                 try {
                     return new Result(BackupSummary.fromCatalog(attemptBackup()), copiedBytes);
                 } catch (IOException | VelocityException failure) {
@@ -96,11 +98,19 @@ public final class BackupRun {
                                         .formatted(target.root()),
                                 failure);
                     }
-                    if (attemptNumber == MAX_ATTEMPT_COUNT || !isRetryable(failure)) {
+                    if (!isRetryable(failure)) {
+                        throw failure;
+                    }
+                    // A node sends its clients the new map when it drops a replica.
+                    Thread.sleep(FIRST_RETRY_DELAY);
+                    boolean hasSourceMoved = sources.forgetMovedSources(client.getLayout());
+                    if (!hasSourceMoved && ++failureCount == MAX_ATTEMPT_COUNT) {
                         throw failure;
                     }
                     options.progressListener().accept("retrying: " + failure.getMessage());
-                    Thread.sleep(FIRST_RETRY_DELAY.multipliedBy(1L << (attemptNumber - 1)));
+                    if (!hasSourceMoved) {
+                        Thread.sleep(FIRST_RETRY_DELAY.multipliedBy((1L << (failureCount - 1)) - 1));
+                    }
                 }
             }
         }
@@ -131,10 +141,12 @@ public final class BackupRun {
     }
 
     private BackupCatalog attemptBackup() throws IOException, InterruptedException {
+        long layoutVersion = client.getLayout().getVersion();
         ClusterStatus status = getResult(client.getStatusAsync(STATUS_TIMEOUT));
         ClusterLayout layout = client.getLayout();
         List<Integer> nodeIds =
                 sources.chooseNodes(status.partitions().subList(0, layout.getPartitionCount()), target.readSources());
+        sources.beginAttempt(layoutVersion, nodeIds);
         BackupTicket ticket = new BackupTicket(RANDOM.nextLong(), RANDOM.nextLong());
         runStep(ticket, BackupStep.PREPARE, nodeIds);
         runStep(ticket, BackupStep.BEGIN, nodeIds);
@@ -151,12 +163,14 @@ public final class BackupRun {
                 new BackupDownload(ticket, nodeIds.stream().map(layout::getNode).toList(), target, options, sources);
         List<BackupReceiver.Result> results;
         try {
-            results = download.downloadFiles(() -> options.progressListener()
-                    .accept("%s of %s MiB, of which %s MiB were already in the target"
-                            .formatted(
-                                    (download.getCopiedBytes() + download.getReusedBytes()) >> 20,
-                                    totalBytes >> 20,
-                                    download.getReusedBytes() >> 20)));
+            results = download.downloadFiles(
+                    KEEP_ALIVE_INTERVAL,
+                    () -> options.progressListener()
+                            .accept("%s of %s MiB, of which %s MiB were already in the target"
+                                    .formatted(
+                                            (download.getCopiedBytes() + download.getReusedBytes()) >> 20,
+                                            totalBytes >> 20,
+                                            download.getReusedBytes() >> 20)));
         } finally {
             copiedBytes += download.getCopiedBytes();
         }

@@ -30,6 +30,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,13 +43,16 @@ public final class BackupServer implements AutoCloseable {
     /** Retained files keep the disk space that compactions would free, so abandoned ones must not stay long. */
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
 
+    /** A HELLO for this partition downloads nothing, and restarts the {@link #IDLE_TIMEOUT} of its ticket. */
+    static final int KEEP_ALIVE_PARTITION = Limits.MAX_PARTITION_COUNT;
+
     private static final int MAX_BACKUP_COUNT = 2;
     private static final int QUEUE_CAPACITY = 2 * Limits.MAX_PARTITION_COUNT;
 
     /** The files of one attempt at a backup. */
-    private static final class RetainedFiles {
+    private final class RetainedFiles {
         final Map<Integer, BackupSnapshot> snapshotByPartition = new HashMap<>();
-        long lastUseNanos = MonotonicClock.nanoTime();
+        long lastUseNanos = nanoClock.getAsLong();
     }
 
     private interface StorageTask {
@@ -56,6 +60,7 @@ public final class BackupServer implements AutoCloseable {
     }
 
     private final Supplier<BackupSettings> settings;
+    private final LongSupplier nanoClock;
     private final ExecutorService storagePool =
             NodeThreads.createPool(NodeThreads.createLowPriorityFactory("backup-files"), 1, QUEUE_CAPACITY);
     private final ExecutorService sendPool = NodeThreads.createPool(
@@ -68,7 +73,12 @@ public final class BackupServer implements AutoCloseable {
     private final SequencedMap<BackupTicket, RetainedFiles> filesByTicket = new LinkedHashMap<>();
 
     public BackupServer(Supplier<BackupSettings> settings) {
+        this(settings, MonotonicClock::nanoTime);
+    }
+
+    BackupServer(Supplier<BackupSettings> settings, LongSupplier nanoClock) {
         this.settings = settings;
+        this.nanoClock = nanoClock;
         var _ = expiryThread.scheduleWithFixedDelay(
                 () -> deleteSnapshots(removeExpiredSnapshots()), 1, 1, TimeUnit.MINUTES);
     }
@@ -110,6 +120,12 @@ public final class BackupServer implements AutoCloseable {
      */
     public Consumer<ChannelStreams> acceptDownload(BackupTicket ticket, ByteReader hello) {
         int partition = hello.readVarInt();
+        if (partition == KEEP_ALIVE_PARTITION) {
+            return streams -> {
+                recordUse(ticket);
+                streams.close();
+            };
+        }
         if (findSnapshot(ticket, partition) == null) {
             throw new VelocityException(
                     ErrorCode.NOT_FOUND,
@@ -204,15 +220,15 @@ public final class BackupServer implements AutoCloseable {
     private synchronized void recordUse(BackupTicket ticket) {
         RetainedFiles files = filesByTicket.get(ticket);
         if (files != null) {
-            files.lastUseNanos = MonotonicClock.nanoTime();
+            files.lastUseNanos = nanoClock.getAsLong();
         }
     }
 
-    private synchronized List<BackupSnapshot> removeExpiredSnapshots() {
+    synchronized List<BackupSnapshot> removeExpiredSnapshots() {
         List<BackupSnapshot> expired = new ArrayList<>();
         for (Iterator<RetainedFiles> iterator = filesByTicket.values().iterator(); iterator.hasNext(); ) {
             RetainedFiles files = iterator.next();
-            if (MonotonicClock.nanoTime() - files.lastUseNanos > IDLE_TIMEOUT.toNanos()) {
+            if (nanoClock.getAsLong() - files.lastUseNanos > IDLE_TIMEOUT.toNanos()) {
                 expired.addAll(files.snapshotByPartition.values());
                 iterator.remove();
             }

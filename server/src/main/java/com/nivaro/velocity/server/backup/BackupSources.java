@@ -1,6 +1,7 @@
 package com.nivaro.velocity.server.backup;
 
 import com.nivaro.velocity.client.ClusterStatus;
+import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.NodeAddress;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 
 /** Chooses the replica that each partition is copied from. */
 final class BackupSources {
@@ -25,9 +27,35 @@ final class BackupSources {
     private static final int ALL_PARTITIONS = -1;
 
     private final Map<Source, Integer> failureCountBySource = new HashMap<>();
+    private Attempt attempt = Attempt.NONE;
+
+    /** The map's version and the failure counts when {@code nodeIds} were chosen. */
+    private record Attempt(long layoutVersion, List<Integer> nodeIds, Map<Source, Integer> failureCounts) {
+        static final Attempt NONE = new Attempt(0, List.of(), Map.of());
+    }
 
     /** Damage concerns one replica. Any other failure concerns its node, and has {@link #ALL_PARTITIONS}. */
     private record Source(int partition, int nodeId) {}
+
+    synchronized void beginAttempt(long layoutVersion, List<Integer> nodeIds) {
+        attempt = new Attempt(layoutVersion, nodeIds, Map.copyOf(failureCountBySource));
+    }
+
+    /**
+     * Ends a failed attempt, and returns whether a move has taken one of its sources. The failures of that node are then
+     * forgotten, so that it remains the source of its other partitions.
+     */
+    synchronized boolean forgetMovedSources(ClusterLayout layout) {
+        Attempt failed = attempt;
+        attempt = Attempt.NONE;
+        List<Source> movedSources = IntStream.range(0, failed.nodeIds.size())
+                .filter(partition -> layout.getVersion() > failed.layoutVersion
+                        && !layout.hasReplica(partition, failed.nodeIds.get(partition)))
+                .mapToObj(partition -> new Source(ALL_PARTITIONS, failed.nodeIds.get(partition)))
+                .toList();
+        movedSources.forEach(source -> failureCountBySource.put(source, failed.failureCounts.getOrDefault(source, 0)));
+        return !movedSources.isEmpty();
+    }
 
     /** Makes later choices avoid a replica. Thread-safe. */
     synchronized void recordDamage(int partition, int nodeId) {
