@@ -88,6 +88,21 @@ final class TlsTest {
     }
 
     @Test
+    void probesTheNodesWithAReplacedCaFile() throws IOException {
+        var replaced = new LocalAuthority(Files.createDirectory(directory.resolve("replaced")));
+        Files.copy(
+                foreignAuthority.directory().resolve("authority.p12"),
+                replaced.directory().resolve("authority.p12"));
+        Files.copy(authority.getCaFile(), replaced.getCaFile());
+
+        try (var socket = (SSLSocket)
+                replaced.createSslContext(null).getSocketFactory().createSocket(NODE_HOST, getFirstPort())) {
+            socket.startHandshake();
+            assertThat(socket.getSession().getPeerCertificates()).isNotEmpty();
+        }
+    }
+
+    @Test
     void restartsKilledNodesAndTransfersCheckpointsToWipedOne() {
         try (VelocityClient client = buildClient(cluster.getServers(), cluster.createClientTls(), TIMEOUT)) {
             IntStream.range(0, EVENT_COUNT)

@@ -2,12 +2,15 @@ package com.nivaro.velocity.testkit.cluster;
 
 import com.nivaro.velocity.testkit.os.Programs;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -61,17 +64,22 @@ public record LocalAuthority(Path directory) {
         }
     }
 
-    /** Returns a context that trusts this authority, and presents the certificate {@code name} if that is not null. */
+    /** Returns a context that trusts {@link #getCaFile}, and presents the certificate {@code name} if that is not null. */
     public SSLContext createSslContext(@Nullable String name) {
         try {
             char[] password = STORE_PASSWORD.toCharArray();
-            KeyStore issued = loadStore();
             KeyStore selected = KeyStore.getInstance(KeyStore.getDefaultType());
             selected.load(null, null);
-            selected.setCertificateEntry(CA_ALIAS, issued.getCertificate(CA_ALIAS));
+            try (InputStream input = Files.newInputStream(getCaFile())) {
+                for (Certificate certificate :
+                        CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+                    selected.setCertificateEntry(CA_ALIAS + selected.size(), certificate);
+                }
+            }
             TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
             trust.init(selected);
             if (name != null) {
+                KeyStore issued = loadStore();
                 selected.setKeyEntry(name, issued.getKey(name, password), password, issued.getCertificateChain(name));
             }
             KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
@@ -80,7 +88,7 @@ public record LocalAuthority(Path directory) {
             context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
             return context;
         } catch (IOException | GeneralSecurityException exception) {
-            throw new IllegalStateException("cannot read " + getStoreFile(), exception);
+            throw new IllegalStateException("cannot read the certificates in " + directory, exception);
         }
     }
 
