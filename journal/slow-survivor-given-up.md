@@ -10,7 +10,8 @@ A learner with the only log was lost in the same way.
 **Fix.** A holder of the partition, voter or learner, is silent only if its node has also sent no byte for 5 s. Otherwise the replica waits for it, and status says that it is running.
 If it falls silent later, only a repeated command gives it up.
 
-**Test.** `SlowSurvivorTest`; all cases failed before. The simulator uses the rule. The model has no accepted data loss, and proofs without it are unchanged.
+**Test.** `SlowSurvivorTest`; its cases failed before. On real processes behind a proxy of 12 kB/s per connection, 18 of 40 charges were lost before the fix, and none after it.
+The simulator uses the rule. The model has no accepted data loss, and proofs without it are unchanged.
 
 **Cost.** A command within 5 s of a holder's stop must be repeated. A running node that cannot answer, as with a hung disk, must be stopped before it can be given up.
 
@@ -21,3 +22,6 @@ and after two moves. With prompt answers, none lost an entry that a running hold
 
 It found a hang. If the best log preceded a completed move, its replica waited forever to compare generations with the deleted one, and the others reported `verifying` without naming the command. They now name it;
 `namesTheCommandIfTheOnlyLogIsFromBeforeACompletedMove` failed before. Such a partition can need all three zones to run, because the old log does not list the new voter.
+
+**Open.** If the best log precedes completed moves in two zones, only one of its voters still exists, and the partition elects no owner after the command. It gives no wrong answer; restore a backup, or empty that disk too.
+A fix must replace the log's voters by those of the map without a quorum, which needs a model of accepted data loss, and has not been built. `SlowSurvivorTest.continuesFromALogThatPrecedesMovesInTwoZones` is expected to fail.

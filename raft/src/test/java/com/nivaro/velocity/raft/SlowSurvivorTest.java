@@ -2,7 +2,10 @@ package com.nivaro.velocity.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.raft.context.RaftOptions;
+import com.nivaro.velocity.raft.log.RecoveredLog;
+import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.raft.message.Message;
 import com.nivaro.velocity.raft.quorum.Member;
 import com.nivaro.velocity.raft.quorum.Membership;
@@ -71,6 +74,29 @@ class SlowSurvivorTest {
         acceptDataLoss();
         group.commitValue(2);
         assertThat(group.waitForOwner().appliedValues).containsExactly(1, 2);
+    }
+
+    @Test
+    @ExpectedToFail(message = "the owner after two forgotten moves")
+    void continuesFromALogThatPrecedesMovesInTwoZones() {
+        TestGroup moved = new TestGroup(RaftOptions.DEFAULTS, "a", "b", "c", "c", "b");
+        moved.commitValue(1);
+        moved.runForMillis(100);
+        RecoveryPoint checkpoint = moved.getReplica(1).getAppliedPoint();
+        moved.nodes.subList(1, 3).forEach(node -> node.isRunning = false);
+        List<Member> voters = List.of(new Member(1, "a"), new Member(5, "b"), new Member(4, "c"));
+        moved.membership = new Membership(voters, 9, voters, 9, List.of(1, 5, 4), 1);
+        moved.getNode(1).deleteStoredEntries();
+        moved.getNode(1).start(RecoveredLog.Condition.UNVERIFIED, checkpoint);
+        moved.nodes.subList(3, 5).forEach(TestNode::startWithEmptyDisk);
+        for (int nodeId : List.of(4, 5)) {
+            moved.waitUntil(() -> moved.getNode(nodeId).fetchSourceId == 1);
+            moved.getReplica(nodeId).installCheckpoint(checkpoint, moved.nowNanos);
+        }
+        voters.forEach(voter -> moved.getReplica(voter.nodeId()).acceptDataLoss());
+        moved.runForMillis(5_000);
+
+        assertThat(moved.findOwner()).as("the owner after two forgotten moves").isPresent();
     }
 
     private void acceptLossWhileAnswersAreDelayed(int survivorId, boolean hasAnswered) {
