@@ -9,7 +9,7 @@
 **Fix.** Both take only a missing file for absent, and fail otherwise.
 
 **Elsewhere.** The calls on a node's data directory were read, not tested. There, a file that seems missing counts as damage, or makes the next step fail, and the replica then catches up from its peers.
-The exceptions are two guards against an operator's mistake: the start on an unfinished restore, and `cluster init` on used disks. Each would need that error at the moment of the mistake.
+The guards against an operator's mistake now fail on such an error: the start on an unfinished restore or without an identity, and `cluster init` or a restore on a node that has run. `RestoredStartTest` covers the two markers.
 
 **Tests.** `CredentialCommandTest.doesNotReplaceAFileWhoseExistenceIsUnknown` and `ExamplesTest.refundServiceDoesNotPayAgainWhileItsLedgerIsUnreadable` use a link to itself. Both failed before.
 

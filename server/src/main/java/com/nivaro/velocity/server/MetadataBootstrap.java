@@ -89,7 +89,7 @@ final class MetadataBootstrap {
     private void waitForState() throws IOException {
         ClusterView view = new ClusterView(config.createInitialMetadata(), config);
         String zone = config.layout().getNode(config.nodeId()).zone();
-        RestoredMap restoredMap = new RestoredMap(config, emptyNode.getLastAttemptId());
+        RestoredMap restoredMap = new RestoredMap(config);
         try (NodeSecurity security = new NodeSecurity(config.security(), config.nodeId());
                 MetricsRegistry registry = new MetricsRegistry();
                 Acceptor acceptor = new Acceptor(
@@ -117,7 +117,7 @@ final class MetadataBootstrap {
     /** Stores a peer's state, or else that of this node's restore if it wins. Returns whether there was one. */
     private boolean obtainState(RestoredMap restoredMap) throws IOException {
         // In this order, a peer that counts as waiting has not stored a map before.
-        MetadataState proposal = restoredMap.findWinningProposal(emptyNode::sendStep);
+        MetadataState proposal = restoredMap.findWinningProposal(emptyNode::sendRestoreStep);
         if (fetchState()) {
             return true;
         }

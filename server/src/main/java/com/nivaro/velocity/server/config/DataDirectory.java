@@ -4,7 +4,6 @@ import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
@@ -97,7 +96,7 @@ public final class DataDirectory implements AutoCloseable {
             }
         }
         if (invalidFiles.size() == IDENTITY_FILE_NAMES.size()
-                && (Files.exists(getLogDirectory()) || Files.exists(getStateDirectory()))) {
+                && (Directories.checkExistence(getLogDirectory()) || Directories.checkExistence(getStateDirectory()))) {
             throw new ConfigException(
                     "data_directory %s has data but no readable identity file. Empty it to rebuild the node from its peers."
                             .formatted(path));

@@ -53,7 +53,7 @@ record ClusterCreation(List<NodeAddress> nodes, ToLongBiFunction<NodeAddress, Fo
     }
 
     /** {@code NOT_FOUND} is the answer of a running cluster to a node that has not been added. */
-    static boolean showsCluster(CompletableFuture<Long> answer) {
+    static boolean showsCluster(CompletableFuture<?> answer) {
         return answer.isCompletedExceptionally()
                 && answer.exceptionNow() instanceof VelocityException refusal
                 && (refusal.getCode() == ErrorCode.IDENTITY_CONFLICT || refusal.getCode() == ErrorCode.NOT_FOUND);

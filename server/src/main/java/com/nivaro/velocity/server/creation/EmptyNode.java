@@ -14,9 +14,11 @@ import com.nivaro.velocity.server.network.IncomingConnection;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +39,9 @@ public final class EmptyNode implements ConnectionRouter {
     private final RestoreLock restoreLock;
     private final BlockingQueue<IncomingConnection> initializationRequests =
             new ArrayBlockingQueue<>(MAX_QUEUED_REQUESTS);
+    /** The refusals of the peers whose configuration differs from this node's. */
+    private final Map<Integer, String> mismatchByNodeId = new ConcurrentSkipListMap<>();
+
     private final boolean isRestored;
     private final boolean hasRestoreMarker;
     private boolean knowsCluster;
@@ -51,10 +56,6 @@ public final class EmptyNode implements ConnectionRouter {
         isRestored = new RestoredMap(config).hasProposal();
         hasRestoreMarker = new RestoreMarker(config).isValid();
         restoreLock = isRestored ? new RestoreMarker(config).openLock() : new RestoreLock();
-    }
-
-    public synchronized long getLastAttemptId() {
-        return restoreLock.getAttemptId();
     }
 
     /** Returns the durable first map, once there is one. */
@@ -81,9 +82,15 @@ public final class EmptyNode implements ConnectionRouter {
     }
 
     public synchronized String describeProblem() {
+        if (!mismatchByNodeId.isEmpty()) {
+            return "node %s was restored from a backup, and waits because its configuration differs from that of nodes %s: %s"
+                    .formatted(
+                            config.nodeId(), mismatchByNodeId.keySet(), String.join("; ", mismatchByNodeId.values()));
+        }
         if (restoreLock.excludesNode(config.nodeId())) {
             return ("node %1$s waits for node %2$s, which holds its lock and may have chosen the restored cluster's id. Start node %2$s"
-                            + " if it has stopped. If it is lost, or the wait persists, restore the nodes under a new cluster_id")
+                            + " if it has stopped. Two whole zones continue without it after 10 s, unless one of their nodes was restored again"
+                            + " or has rebooted. If the wait persists, restore the nodes under a new cluster_id")
                     .formatted(config.nodeId(), restoreLock.getHolderId());
         }
         if (isRestored && hasLostMap()) {
@@ -147,8 +154,14 @@ public final class EmptyNode implements ConnectionRouter {
                 if (hasClusterEvidence() && !isRestored) {
                     connection.sendRefusal(IncomingConnection.createClusterExistsError());
                 } else {
-                    long answer = runStep(connection.authenticateNode(hello, rest), FoundingStep.read(rest));
-                    connection.sendAnswer(writer -> writer.writeLong(answer));
+                    connection.authenticateNode(hello, rest);
+                    FoundingStep step = FoundingStep.read(rest);
+                    if (step.belongsToRestore()) {
+                        connection.sendAnswer(runRestoreStep(step)::write);
+                    } else {
+                        long answer = runStep(step);
+                        connection.sendAnswer(writer -> writer.writeLong(answer));
+                    }
                 }
             }
             case PEER -> {
@@ -185,36 +198,40 @@ public final class EmptyNode implements ConnectionRouter {
                 : createWaitingError();
     }
 
-    /** Runs {@code step} on {@code node}, which may be this one, and returns its answer. */
-    public long sendStep(NodeAddress node, FoundingStep step) {
-        // The own lock comes first. It records the attempt, and a node that awaits another one must lock no third.
-        if (step.kind() == FoundingStep.Kind.LOCK && runStep(config.nodeId(), step) == RestoreAnswer.REFUSED.code) {
-            return RestoreAnswer.REFUSED.code;
+    /** Runs a restore's {@code step} on {@code node}, which may be this one. */
+    public RestoreReply sendRestoreStep(NodeAddress node, FoundingStep step) {
+        try {
+            RestoreReply reply =
+                    node.id() == config.nodeId() ? runRestoreStep(step) : calls.sendRestoreStep(node, step);
+            mismatchByNodeId.remove(node.id());
+            return reply;
+        } catch (VelocityException refusal) {
+            boolean isMismatch =
+                    refusal.getCode() == ErrorCode.INCOMPATIBLE || refusal.getCode() == ErrorCode.NOT_FOUND;
+            mismatchByNodeId.compute(node.id(), (_, _) -> isMismatch ? refusal.getMessage() : null);
+            throw refusal;
         }
-        return node.id() == config.nodeId() ? runStep(node.id(), step) : calls.sendStep(node, step);
     }
 
-    private synchronized long runStep(int senderId, FoundingStep step) {
-        if (step.belongsToRestore()) {
-            return runRestoreStep(senderId, step).code;
-        }
+    /** Runs {@code step} on {@code node}, which may be this one, and returns its answer. */
+    public long sendStep(NodeAddress node, FoundingStep step) {
+        return node.id() == config.nodeId() ? runStep(step) : calls.sendStep(node, step);
+    }
+
+    private synchronized long runStep(FoundingStep step) {
         runCreationStep(step);
         return incarnation;
     }
 
-    private RestoreAnswer runRestoreStep(int senderId, FoundingStep step) {
-        if (snapshot != null
-                || hasLostMap()
-                || (step.kind() == FoundingStep.Kind.LOCK && !restoreLock.tryAcquire(senderId, step.incarnation()))) {
-            return RestoreAnswer.REFUSED;
-        }
-        if (step.kind() == FoundingStep.Kind.UNLOCK) {
-            restoreLock.release(senderId, step.incarnation());
+    private synchronized RestoreReply runRestoreStep(FoundingStep step) {
+        if (snapshot != null || hasLostMap()) {
+            return RestoreReply.REFUSED;
         }
         if (!isRestored) {
-            return RestoreAnswer.NOT_RESTORED;
+            return RestoreReply.NOT_RESTORED;
         }
-        return disk.hasMarker() || !hasRestoreMarker ? RestoreAnswer.RESTORED_AGAIN : RestoreAnswer.RESTORED;
+        return restoreLock.runStep(
+                step, disk.hasMarker() || !hasRestoreMarker ? RestoreAnswer.RESTORED_AGAIN : RestoreAnswer.RESTORED);
     }
 
     /** Returns whether the node has run, and its disk is empty or old although no restore has replaced it. */
@@ -247,7 +264,7 @@ public final class EmptyNode implements ConnectionRouter {
         }
         try {
             switch (step.kind()) {
-                case INSPECT, LOCK, UNLOCK -> {}
+                case INSPECT, QUERY, PROMISE, ACCEPT, LOCK -> {}
                 case PREPARE -> disk.prepareFounding();
                 case COMMIT -> {
                     UUID clusterId = UUID.randomUUID();

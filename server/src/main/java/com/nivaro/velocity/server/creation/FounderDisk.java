@@ -33,14 +33,14 @@ public record FounderDisk(NodeConfig config, DataDirectory directory) {
     /** Returns whether the directory is left from a cluster that has run, although its map is missing or damaged. */
     public boolean hasData() {
         return !isPrepared()
-                && (Files.exists(directory.getMetadataFile())
-                        || Files.exists(directory.getLogDirectory())
-                        || Files.exists(directory.getStateDirectory()));
+                && (Directories.checkExistence(directory.getMetadataFile())
+                        || Directories.checkExistence(directory.getLogDirectory())
+                        || Directories.checkExistence(directory.getStateDirectory()));
     }
 
     /** Returns whether this node has run on this machine since it booted, whatever has become of its data. */
     public boolean hasMarker() {
-        return !isPrepared() && Files.exists(getMarkerFile());
+        return !isPrepared() && Directories.checkExistence(getMarkerFile());
     }
 
     /** Returns whether {@code velocity restore} has filled a directory for this node since it last ran. */
@@ -49,7 +49,7 @@ public record FounderDisk(NodeConfig config, DataDirectory directory) {
     }
 
     public boolean isPrepared() {
-        return Files.exists(getFounderFile());
+        return Directories.checkExistence(getFounderFile());
     }
 
     public void prepareFounding() throws IOException {

@@ -4,22 +4,32 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request of {@link ClusterCreation} or {@link RestoredMap}, which follows the {@code FOUNDING} HELLO. An empty node
  * answers the former with its {@code incarnation}. A node with a map refuses both with {@code IDENTITY_CONFLICT}.
  *
  * @param incarnation what the node has answered to {@code INSPECT}, so that a delayed step cannot reach a later process;
- *     in a restore, the id of the attempt
+ *     in a restore, the ballot
+ * @param proposal that of {@code ACCEPT}, and otherwise null
  */
-public record FoundingStep(Kind kind, long incarnation) {
-    /** The steps of a creation in order, and those of a restore, which are answered with a {@link RestoreAnswer}. */
+public record FoundingStep(
+        Kind kind, long incarnation, @Nullable IdProposal proposal) {
+    public FoundingStep(Kind kind, long incarnation) {
+        this(kind, incarnation, null);
+    }
+
+    /** The steps of a creation in order, and those of a restore, which are answered with a {@link RestoreReply}. */
     public enum Kind {
         INSPECT('I'),
         PREPARE('P'),
         COMMIT('C'),
-        /** Frees the {@link RestoreLock} if that attempt holds it. */
-        UNLOCK('U'),
+        /** Reads the {@link RestoreLock}. */
+        QUERY('Q'),
+        PROMISE('B'),
+        ACCEPT('A'),
+        /** Reports that a quorum has accepted the proposal of the ballot. */
         LOCK('L');
 
         private final char code;
@@ -53,14 +63,15 @@ public record FoundingStep(Kind kind, long incarnation) {
     }
 
     boolean belongsToRestore() {
-        return kind == Kind.LOCK || kind == Kind.UNLOCK;
+        return kind == Kind.QUERY || kind == Kind.PROMISE || kind == Kind.ACCEPT || kind == Kind.LOCK;
     }
 
     public static FoundingStep read(ByteReader reader) {
         int code = reader.readByte();
         for (Kind kind : Kind.values()) {
             if (kind.code == code) {
-                return new FoundingStep(kind, reader.readLong());
+                return new FoundingStep(
+                        kind, reader.readLong(), kind == Kind.ACCEPT ? IdProposal.readOptional(reader) : null);
             }
         }
         throw new MalformedDataException("founding step code=%s is unknown".formatted(code));
@@ -68,5 +79,8 @@ public record FoundingStep(Kind kind, long incarnation) {
 
     public void write(ByteWriter writer) {
         writer.writeByte(kind.code).writeLong(incarnation);
+        if (kind == Kind.ACCEPT) {
+            IdProposal.writeOptional(writer, proposal);
+        }
     }
 }

@@ -3,17 +3,24 @@ package com.nivaro.velocity.server.creation;
 import static com.nivaro.velocity.protocol.NodeAddress.NO_NODE;
 
 import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.server.creation.FoundingStep.Kind;
+import com.nivaro.velocity.server.creation.FoundingStep.RestoreAnswer;
 import com.nivaro.velocity.storage.wal.MarkerFile;
+import java.security.SecureRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A waiting node's consent that one restored node chooses the cluster's id. That node needs the locks of a majority, so no
- * two choose. See {@code journal/restore-with-two-zones.md}. Not thread-safe.
+ * A restored node's vote on the cluster's id: the acceptor of single-decree Paxos. The node is locked to an id once a
+ * quorum has accepted it. See {@code journal/stopped-holder-of-a-restore-lock.md}. Not thread-safe.
  */
 final class RestoreLock {
     private final @Nullable MarkerFile marker;
-    private int holderId = NO_NODE;
-    private long attemptId;
+    private int restoreToken = new SecureRandom().nextInt() | 1;
+    private long promisedBallot;
+    private @Nullable IdProposal accepted;
+    private boolean isLocked;
 
     /** Creates a lock that ends with the process. */
     RestoreLock() {
@@ -23,49 +30,57 @@ final class RestoreLock {
     /** Continues the lock that an earlier process has stored in {@code marker}. */
     RestoreLock(MarkerFile marker) {
         this.marker = marker;
-        holderId = marker.getLockHolderId();
-        attemptId = marker.getLockAttemptId();
+        ByteReader stored = new ByteReader(marker.readLock());
+        if (stored.hasRemaining()) {
+            restoreToken = stored.readInt();
+            promisedBallot = stored.readLong();
+            isLocked = stored.readBoolean();
+            accepted = IdProposal.readOptional(stored);
+        }
     }
 
+    /** Returns the proposer of the accepted id, or {@code NO_NODE}. */
     int getHolderId() {
-        return holderId;
-    }
-
-    /** Returns the last attempt that acquired the lock, also after its release. */
-    long getAttemptId() {
-        return attemptId;
+        return accepted == null ? NO_NODE : accepted.getProposerId();
     }
 
     boolean excludesNode(int nodeId) {
-        return holderId != NO_NODE && holderId != nodeId;
+        return getHolderId() != NO_NODE && getHolderId() != nodeId;
     }
 
-    /** Returns false if another node holds the lock. A later attempt of the holder replaces its earlier one. */
-    boolean tryAcquire(int nodeId, long newAttemptId) {
-        if (excludesNode(nodeId)) {
-            return false;
+    /** Returns a reply with {@code answer}, or a refusal if another ballot has superseded that of {@code step}. */
+    RestoreReply runStep(FoundingStep step, RestoreAnswer answer) {
+        long ballot = step.incarnation();
+        IdProposal proposal = step.proposal();
+        if (step.kind() == Kind.PROMISE && ballot > promisedBallot) {
+            promisedBallot = ballot;
+        } else if (step.kind() == Kind.ACCEPT && proposal != null && ballot == promisedBallot) {
+            isLocked &= accepted != null && accepted.clusterId().equals(proposal.clusterId());
+            accepted = proposal;
+        } else if (step.kind() == Kind.LOCK && accepted != null && ballot == accepted.ballot()) {
+            isLocked = true;
+        } else if (step.kind() != Kind.QUERY) {
+            return RestoreReply.REFUSED;
         }
-        holderId = nodeId;
-        attemptId = newAttemptId;
         storeLock();
-        return true;
+        return new RestoreReply(answer, restoreToken, promisedBallot, accepted);
     }
 
-    void release(int nodeId, long releasedAttemptId) {
-        if (holderId == nodeId && attemptId == releasedAttemptId) {
-            holderId = NO_NODE;
-            storeLock();
-        }
-    }
-
-    /** Returns whether the id of {@code state} was drawn while this node waited, so that it has never served under it. */
+    /** Returns whether the id of {@code state} was agreed while this node waited, so that it has never served under it. */
     boolean isOriginOf(MetadataState state) {
-        return holderId != NO_NODE && state.layout().getClusterId().getMostSignificantBits() == attemptId;
+        return isLocked
+                && accepted != null
+                && accepted.clusterId().equals(state.layout().getClusterId());
     }
 
     private void storeLock() {
         if (marker != null) {
-            marker.storeLock(holderId, attemptId);
+            ByteWriter writer = new ByteWriter()
+                    .writeInt(restoreToken)
+                    .writeLong(promisedBallot)
+                    .writeBoolean(isLocked);
+            IdProposal.writeOptional(writer, accepted);
+            marker.storeLock(writer.toByteArray());
         }
     }
 }

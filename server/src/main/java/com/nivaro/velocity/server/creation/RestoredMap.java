@@ -12,17 +12,22 @@ import com.nivaro.velocity.storage.file.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
-import java.util.function.ToLongBiFunction;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster map that {@code velocity restore} proposes. Its cluster id is random, so that no two restores share one
  * even if their configurations do. Nodes are restored independently, so one node's proposal must become the map of all:
- * that of the lowest restored node among a waiting majority, once it holds a majority of their locks. See {@code journal/lineage.md}.
+ * that of the lowest restored node among a waiting majority. They agree on the id by single-decree Paxos, so
+ * another node can finish with the same id. See {@code journal/stopped-holder-of-a-restore-lock.md}.
  */
 public final class RestoredMap {
     /** How long a node with a lower id may be missing before it is passed over. */
@@ -32,16 +37,7 @@ public final class RestoredMap {
     private final MetadataFile file;
     private long eligibleSinceNanos = MonotonicClock.nanoTime();
 
-    /** That of the last attempt to lock the nodes, which is released in every round until one succeeds. */
-    private long attemptId;
-
     public RestoredMap(NodeConfig config) {
-        this(config, 0);
-    }
-
-    /** Releases the locks that an earlier process of this node holds under {@code lastAttemptId}. */
-    public RestoredMap(NodeConfig config, long lastAttemptId) {
-        attemptId = lastAttemptId;
         this.config = config;
         file = new MetadataFile(config.dataDirectory().resolve("restored-metadata"));
     }
@@ -51,7 +47,7 @@ public final class RestoredMap {
     }
 
     public boolean hasProposal() {
-        return Files.exists(file.path());
+        return Directories.checkExistence(file.path());
     }
 
     /** Must precede the start of any replica, so that a node which loses its map later does not propose another. */
@@ -64,22 +60,74 @@ public final class RestoredMap {
     /**
      * Returns this node's proposal if it is to become the map, provided that no node turns out to have one already.
      *
-     * @param stepSender runs a step on any node, also on this one, and returns the code of its {@link RestoreAnswer}
+     * @param stepSender runs a step on any node, also on this one
      */
-    public @Nullable MetadataState findWinningProposal(ToLongBiFunction<NodeAddress, FoundingStep> stepSender)
+    public @Nullable MetadataState findWinningProposal(BiFunction<NodeAddress, FoundingStep, RestoreReply> stepSender)
             throws IOException {
-        MetadataSnapshot proposal = file.readSnapshot();
-        if (proposal == null || !isEligible(sendStep(Kind.UNLOCK, stepSender))) {
+        MetadataSnapshot snapshot = file.readSnapshot();
+        if (snapshot == null) {
             return null;
         }
-        UUID clusterId = UUID.randomUUID();
-        attemptId = clusterId.getMostSignificantBits();
-        Map<NodeAddress, RestoreAnswer> grants = sendStep(Kind.LOCK, stepSender);
-        grants.values().removeIf(answer -> answer == RestoreAnswer.REFUSED);
-        if (!canFoundIncarnation(grants)) {
+        Map<NodeAddress, RestoreReply> states =
+                sendStep(new FoundingStep(Kind.QUERY, 0), config.layout().getNodes(), stepSender);
+        if (!isEligible(getAnswers(states))) {
             return null;
         }
-        return Incarnations.assignId(proposal.state(), clusterId);
+        long ballot = IdProposal.computeNextBallot(
+                states.values().stream()
+                        .mapToLong(RestoreReply::promisedBallot)
+                        .max()
+                        .orElseThrow(),
+                config.nodeId());
+        Map<NodeAddress, RestoreReply> promises =
+                sendStep(new FoundingStep(Kind.PROMISE, ballot), states.keySet(), stepSender);
+        IdProposal proposal = canFoundIncarnation(getAnswers(promises)) ? chooseProposal(ballot, promises) : null;
+        if (proposal == null) {
+            return null;
+        }
+        // No node is locked, and so verified, before a quorum has its token.
+        for (FoundingStep step :
+                List.of(new FoundingStep(Kind.ACCEPT, ballot, proposal), new FoundingStep(Kind.LOCK, ballot))) {
+            Map<NodeAddress, RestoreAnswer> grants = getAnswers(sendStep(step, promises.keySet(), stepSender));
+            grants.values().removeIf(answer -> answer == RestoreAnswer.REFUSED);
+            if (!canFoundIncarnation(grants)) {
+                return null;
+            }
+        }
+        return Incarnations.assignId(snapshot.state(), proposal.clusterId());
+    }
+
+    /**
+     * Continues the latest accepted proposal. If one of its nodes has another token now, an earlier disk of that node may have
+     * acknowledged writes under its id. A new id then needs every node, and the result is null without them.
+     */
+    private @Nullable IdProposal chooseProposal(long ballot, Map<NodeAddress, RestoreReply> promises) {
+        List<NodeAddress> nodes = config.layout().getNodes();
+        List<Integer> currentTokens = nodes.stream()
+                .map(node ->
+                        promises.getOrDefault(node, RestoreReply.NOT_RESTORED).restoreToken())
+                .toList();
+        IdProposal newProposal = new IdProposal(ballot, UUID.randomUUID(), currentTokens);
+        IdProposal latest = promises.values().stream()
+                .map(RestoreReply::accepted)
+                .filter(Objects::nonNull)
+                .max(Comparator.comparingLong(IdProposal::ballot))
+                .orElse(newProposal);
+        IdProposal replacement = promises.size() == nodes.size() ? newProposal : null;
+        if (latest.restoreTokens().size() != nodes.size()) {
+            // The configured nodes have changed since.
+            return replacement;
+        }
+        List<Integer> tokens = new ArrayList<>(latest.restoreTokens());
+        for (int index = 0; index < nodes.size(); index++) {
+            if (tokens.get(index) == IdProposal.NO_TOKEN) {
+                tokens.set(index, currentTokens.get(index));
+            } else if (promises.containsKey(nodes.get(index))
+                    && !tokens.get(index).equals(currentTokens.get(index))) {
+                return replacement;
+            }
+        }
+        return new IdProposal(ballot, latest.clusterId(), tokens);
     }
 
     /** The id of an attempt verifies the nodes that granted it. All others count as lost, so they must be in one zone. */
@@ -123,19 +171,26 @@ public final class RestoredMap {
                 <= 1;
     }
 
-    /** Returns the answers of the nodes that can be reached. */
-    private Map<NodeAddress, RestoreAnswer> sendStep(
-            Kind kind, ToLongBiFunction<NodeAddress, FoundingStep> stepSender) {
-        FoundingStep step = new FoundingStep(kind, attemptId);
+    private static Map<NodeAddress, RestoreAnswer> getAnswers(Map<NodeAddress, RestoreReply> replies) {
         Map<NodeAddress, RestoreAnswer> answers = new HashMap<>();
-        NodeCalls.callNodes(config.layout().getNodes(), node -> stepSender.applyAsLong(node, step))
-                .forEach((node, answer) -> {
-                    if (!answer.isCompletedExceptionally()) {
-                        answers.put(node, RestoreAnswer.fromCode(answer.resultNow()));
-                    } else if (ClusterCreation.showsCluster(answer)) {
-                        answers.put(node, RestoreAnswer.REFUSED);
+        replies.forEach((node, reply) -> answers.put(node, reply.answer()));
+        return answers;
+    }
+
+    /** Returns the replies of the {@code recipients} that can be reached. */
+    private static Map<NodeAddress, RestoreReply> sendStep(
+            FoundingStep step,
+            Collection<NodeAddress> recipients,
+            BiFunction<NodeAddress, FoundingStep, RestoreReply> stepSender) {
+        Map<NodeAddress, RestoreReply> replies = new HashMap<>();
+        NodeCalls.callNodes(List.copyOf(recipients), node -> stepSender.apply(node, step))
+                .forEach((node, reply) -> {
+                    if (!reply.isCompletedExceptionally()) {
+                        replies.put(node, reply.resultNow());
+                    } else if (ClusterCreation.showsCluster(reply)) {
+                        replies.put(node, RestoreReply.REFUSED);
                     }
                 });
-        return answers;
+        return replies;
     }
 }

@@ -83,7 +83,7 @@ public final class NodeRestore {
 
     /** Throws {@link ConfigException} if a restore into {@code dataDirectory} has started but not finished. */
     public static void requireNoPartialRestore(Path dataDirectory) {
-        if (Files.exists(dataDirectory.resolve(MARKER_NAME))) {
+        if (Directories.checkExistence(dataDirectory.resolve(MARKER_NAME))) {
             throw new ConfigException("data_directory %s holds an unfinished restore; run `velocity restore` again"
                     .formatted(dataDirectory));
         }
@@ -134,7 +134,7 @@ public final class NodeRestore {
             source.requireFiles(catalog, partition);
         }
         Path marker = PrivateFiles.createDirectories(config.dataDirectory()).resolve(MARKER_NAME);
-        if (!Files.exists(marker)) {
+        if (!Directories.checkExistence(marker)) {
             requireEmptyDirectory(config.dataDirectory());
             Files.createFile(marker);
             Directories.syncPath(config.dataDirectory());
@@ -265,7 +265,7 @@ public final class NodeRestore {
             Files.deleteIfExists(temporaryMarker);
         }
         // The node compares its disk with those of its peers, which may still run the incarnation that it was in.
-        if (Files.exists(marker)) {
+        if (Directories.checkExistence(marker)) {
             MarkerFile.clearContent(marker);
         } else if (new RestoredMap(config).hasProposal()) {
             new RestoreMarker(config).createFile();

@@ -24,7 +24,6 @@ import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.config.NodeIdentity;
 import com.nivaro.velocity.server.creation.EmptyNode;
 import com.nivaro.velocity.server.creation.FounderDisk;
-import com.nivaro.velocity.server.creation.FoundingStep;
 import com.nivaro.velocity.server.creation.NodeCalls;
 import com.nivaro.velocity.server.creation.RestoredMap;
 import com.nivaro.velocity.server.network.peer.NodeHello;
@@ -250,7 +249,7 @@ final class IncarnationTest {
             cluster.disableFounding();
             restoreNodes(cluster, backups, InProcessCluster.NODE_IDS);
             // All nodes agree on the first map, and node 3 ends before it starts a replica.
-            MetadataState firstState = new RestoredMap(cluster.loadConfig(1)).findWinningProposal((_, _) -> 1);
+            MetadataState firstState = agreeOnFirstState(cluster, InProcessCluster.NODE_IDS);
             for (int nodeId : InProcessCluster.NODE_IDS) {
                 adoptFirstState(cluster.loadConfig(nodeId), firstState);
             }
@@ -280,13 +279,7 @@ final class IncarnationTest {
 
     private static void adoptFirstState(NodeConfig config, MetadataState state) throws IOException {
         try (DataDirectory data = DataDirectory.open(config.dataDirectory(), NodeIdentity.fromConfig(config))) {
-            EmptyNode node = createEmptyNode(config, data);
-            node.sendStep(
-                    config.layout().getNode(config.nodeId()),
-                    new FoundingStep(
-                            FoundingStep.Kind.LOCK,
-                            state.layout().getClusterId().getMostSignificantBits()));
-            node.adoptState(state);
+            createEmptyNode(config, data).adoptState(state);
         }
     }
 
@@ -348,20 +341,22 @@ final class IncarnationTest {
     /** Runs one round of node 1, in which only {@code waitingNodeIds} answer. */
     private static boolean canFoundIncarnation(InProcessCluster cluster, List<Integer> waitingNodeIds)
             throws IOException {
+        return agreeOnFirstState(cluster, waitingNodeIds) != null;
+    }
+
+    private static MetadataState agreeOnFirstState(InProcessCluster cluster, List<Integer> waitingNodeIds)
+            throws IOException {
         return new RestoredMap(cluster.loadConfig(1)).findWinningProposal((node, step) -> {
-                    if (!waitingNodeIds.contains(node.id())) {
-                        throw new VelocityException(
-                                ErrorCode.NO_QUORUM, "node %s does not answer".formatted(node.id()));
-                    }
-                    NodeConfig config = cluster.loadConfig(node.id());
-                    try (DataDirectory data =
-                            DataDirectory.open(config.dataDirectory(), NodeIdentity.fromConfig(config))) {
-                        return createEmptyNode(config, data).sendStep(node, step);
-                    } catch (IOException failure) {
-                        throw new UncheckedIOException(failure);
-                    }
-                })
-                != null;
+            if (!waitingNodeIds.contains(node.id())) {
+                throw new VelocityException(ErrorCode.NO_QUORUM, "node %s does not answer".formatted(node.id()));
+            }
+            NodeConfig config = cluster.loadConfig(node.id());
+            try (DataDirectory data = DataDirectory.open(config.dataDirectory(), NodeIdentity.fromConfig(config))) {
+                return createEmptyNode(config, data).sendRestoreStep(node, step);
+            } catch (IOException failure) {
+                throw new UncheckedIOException(failure);
+            }
+        });
     }
 
     @Test

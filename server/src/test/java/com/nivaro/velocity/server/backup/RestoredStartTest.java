@@ -4,7 +4,6 @@ import static com.nivaro.velocity.server.backup.PaymentTraffic.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.server.InProcessCluster;
@@ -14,9 +13,12 @@ import com.nivaro.velocity.server.config.NodeIdentity;
 import com.nivaro.velocity.server.creation.EmptyNode;
 import com.nivaro.velocity.server.creation.FounderDisk;
 import com.nivaro.velocity.server.creation.NodeCalls;
+import com.nivaro.velocity.server.creation.RestoreReply;
 import com.nivaro.velocity.server.creation.RestoredMap;
 import com.nivaro.velocity.server.network.peer.NodeHello;
+import com.nivaro.velocity.server.restore.NodeRestore;
 import com.nivaro.velocity.server.restore.StoredBackups;
+import com.nivaro.velocity.storage.wal.MarkerFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +35,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that stop while three restored nodes agree on the cluster's id. */
 @Tag("extended")
@@ -96,16 +100,49 @@ final class RestoredStartTest {
     }
 
     /** Without the lock, nodes 2 and 3 start after node 1 has been absent for 10 s. */
-    @Test
-    @ExpectedToFail(message = "the start of two restored zones")
-    void startsTwoZonesWhileTheHolderOfALockIsStopped() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void startsTwoZonesWhileTheHolderOfALockIsStopped(boolean storesMap) throws Exception {
         Future<?> secondStart = startWaitingNode(2);
-        winLocksAndStop(1, false);
+        winLocksAndStop(1, storesMap);
         Future<?> thirdStart = startWaitingNode(3);
 
         assertThat(secondStart).as("the start of two restored zones").succeedsWithin(Duration.ofSeconds(15));
         thirdStart.get(1, TimeUnit.MINUTES);
         assertOutcomeIsRestored();
+        assertBackupIsServed();
+    }
+
+    @Test
+    void namesAPeerWithOtherConfiguredNodes() throws IOException {
+        Path configFile = cluster.getConfigFile(3);
+        Files.writeString(configFile, Files.readString(configFile).replace("{id: 1,", "{id: 4,"));
+        assertThat(List.of(startWaitingNode(2), startWaitingNode(3))).noneMatch(Future::isDone);
+
+        InProcessCluster.waitUntil(
+                "node 2 names node 3", () -> fetchProblem(2).contains("differ in the node ids, zones"));
+    }
+
+    /** A link to itself makes {@code stat} fail. */
+    @Test
+    void refusesToStartIfTheExistenceOfAnUnfinishedRestoreIsUnknown() throws IOException {
+        Path marker = cluster.loadConfig(1).dataDirectory().resolve("restore-incomplete");
+        Files.createSymbolicLink(marker, marker);
+
+        assertThat(catchThrowable(() -> NodeRestore.requireNoPartialRestore(marker.getParent())))
+                .hasMessageContaining("restore-incomplete");
+    }
+
+    @Test
+    void doesNotTakeAnUnreadableMarkerForThatOfANodeThatHasNeverRun() throws IOException {
+        NodeConfig config = cluster.loadConfig(1);
+        Path marker = MarkerFile.getPath(config.layout().getClusterId(), 1);
+        Files.createSymbolicLink(marker, marker);
+
+        try (DataDirectory data = DataDirectory.open(config.dataDirectory(), NodeIdentity.fromConfig(config))) {
+            assertThat(catchThrowable(new FounderDisk(config, data)::hasMarker))
+                    .hasMessageContaining(marker.toString());
+        }
     }
 
     @Test
@@ -147,7 +184,8 @@ final class RestoredStartTest {
         try (DataDirectory data = DataDirectory.open(config.dataDirectory(), NodeIdentity.fromConfig(config))) {
             EmptyNode winner = new EmptyNode(new FounderDisk(config, data), createCalls(config));
             MetadataState state = new RestoredMap(config)
-                    .findWinningProposal((node, step) -> node.id() < nodeId ? 0 : winner.sendStep(node, step));
+                    .findWinningProposal((node, step) ->
+                            node.id() < nodeId ? RestoreReply.NOT_RESTORED : winner.sendRestoreStep(node, step));
             assertThat(state).isNotNull();
             if (storesMap) {
                 winner.adoptState(state);

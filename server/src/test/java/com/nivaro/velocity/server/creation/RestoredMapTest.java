@@ -17,8 +17,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,37 +49,86 @@ final class RestoredMapTest {
     @Test
     void letsOnlyOneOfTwoEligibleNodesChooseTheId() throws IOException {
         MetadataState winner = runRound(2, Set.of(2, 3));
+
         assertThat(winner).isNotNull();
-        assertThat(runRound(1, Set.of(1, 2, 3))).isNull();
-        assertThat(NODE_IDS)
-                .filteredOn(nodeId -> locks.get(nodeId).isOriginOf(winner))
-                .containsExactly(2, 3);
+        assertThat(listVerifiedIds(winner)).containsExactly(2, 3);
+        assertThat(getId(runRound(1, Set.of(1, 2, 3)))).isEqualTo(getId(winner));
     }
 
     @Test
-    void releasesTheLocksOfAFailedAttempt() throws IOException {
+    void continuesAfterFailedAttempts() throws IOException {
         assertThat(runRound(2, Set.of(3))).isNull();
         assertThat(runRound(1, Set.of(1))).isNull();
-        assertThat(runRound(1, Set.of(1, 3))).isNull();
         assertThat(runRound(2, Set.of())).isNull();
         assertThat(runRound(1, Set.of(1, 3))).isNotNull();
     }
 
-    /** Every node answers the first step, and only {@code lockedIds} the second. */
-    private MetadataState runRound(int senderId, Set<Integer> lockedIds) throws IOException {
-        return maps.get(senderId).findWinningProposal((node, step) -> runStep(senderId, node, step, lockedIds).code);
+    /** Nodes 1 and 3 may have acknowledged writes, of which node 2 knows nothing. */
+    @Test
+    void needsEveryNodeAndANewIdAfterALockedNodeWasRestoredAgain() throws IOException {
+        MetadataState first = runRound(1, Set.of(1, 2, 3));
+        locks.put(3, new RestoreLock());
+
+        assertThat(runRound(2, Set.of(2, 3))).isNull();
+        assertThat(listVerifiedIds(first)).containsExactly(1, 2);
+
+        assertThat(getId(runRound(1, Set.of(1, 2, 3)))).isNotEqualTo(getId(first));
+        assertThat(listVerifiedIds(first)).isEmpty();
     }
 
-    private synchronized RestoreAnswer runStep(
+    @Test
+    void choosesOneIdWhicheverRequestsAndRepliesAreLost() throws IOException {
+        for (int seed = 0; seed < 100; seed++) {
+            Map<Integer, Random> randomByNodeId = new HashMap<>();
+            for (int nodeId : NODE_IDS) {
+                locks.put(nodeId, new RestoreLock());
+                randomByNodeId.put(nodeId, new Random(3L * seed + nodeId));
+            }
+            Set<UUID> chosenIds = new HashSet<>();
+            for (int round = 0; round < 6; round++) {
+                int senderId = round % 3 + 1;
+                MetadataState state = maps.get(senderId).findWinningProposal((node, step) -> {
+                    int outcome = randomByNodeId.get(node.id()).nextInt(8);
+                    requireDelivery(outcome != 0);
+                    RestoreReply reply = runStep(senderId, node, step, Set.copyOf(NODE_IDS));
+                    requireDelivery(outcome != 1);
+                    return reply;
+                });
+                if (state != null) {
+                    chosenIds.add(getId(state));
+                }
+            }
+            chosenIds.add(getId(runRound(2, Set.of(2, 3))));
+            assertThat(chosenIds).as("the ids with seed=%s", seed).hasSize(1);
+        }
+    }
+
+    private List<Integer> listVerifiedIds(MetadataState state) {
+        return NODE_IDS.stream()
+                .filter(nodeId -> locks.get(nodeId).isOriginOf(state))
+                .toList();
+    }
+
+    private static UUID getId(MetadataState state) {
+        return state.layout().getClusterId();
+    }
+
+    /** Every node answers the first step, and only {@code lockedIds} the others. */
+    private MetadataState runRound(int senderId, Set<Integer> lockedIds) throws IOException {
+        return maps.get(senderId).findWinningProposal((node, step) -> runStep(senderId, node, step, lockedIds));
+    }
+
+    private synchronized RestoreReply runStep(
             int senderId, NodeAddress node, FoundingStep step, Set<Integer> lockedIds) {
-        RestoreLock lock = locks.get(node.id());
-        if (step.kind() == Kind.UNLOCK) {
-            lock.release(senderId, step.incarnation());
-            return node.id() < senderId ? RestoreAnswer.NOT_RESTORED : RestoreAnswer.RESTORED;
+        boolean isQuery = step.kind() == Kind.QUERY;
+        requireDelivery(isQuery || lockedIds.contains(node.id()));
+        return locks.get(node.id())
+                .runStep(step, isQuery && node.id() < senderId ? RestoreAnswer.NOT_RESTORED : RestoreAnswer.RESTORED);
+    }
+
+    private static void requireDelivery(boolean isDelivered) {
+        if (!isDelivered) {
+            throw new VelocityException(ErrorCode.NO_QUORUM, "the node does not answer");
         }
-        if (!lockedIds.contains(node.id())) {
-            throw new VelocityException(ErrorCode.NO_QUORUM, "node %s does not answer".formatted(node.id()));
-        }
-        return lock.tryAcquire(senderId, step.incarnation()) ? RestoreAnswer.RESTORED : RestoreAnswer.REFUSED;
     }
 }

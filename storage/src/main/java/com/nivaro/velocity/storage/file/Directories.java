@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
@@ -15,6 +16,18 @@ import java.util.stream.Stream;
 /** Directory operations that {@link Files} lacks. */
 public final class Directories {
     private Directories() {}
+
+    /** As {@link Files#exists}, but throws {@link UncheckedIOException} if an error leaves the answer unknown. */
+    public static boolean checkExistence(Path path) {
+        try {
+            path.getFileSystem().provider().checkAccess(path);
+            return true;
+        } catch (NoSuchFileException _) {
+            return false;
+        } catch (IOException failure) {
+            throw new UncheckedIOException("cannot determine whether %s exists".formatted(path), failure);
+        }
+    }
 
     /** Makes a file's content, or a directory's entries, durable. */
     public static void syncPath(Path path) throws IOException {

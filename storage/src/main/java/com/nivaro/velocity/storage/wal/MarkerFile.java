@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.wal;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -44,10 +45,11 @@ public final class MarkerFile {
     private static final int STATES_OFFSET = 64;
     private static final int FILE_BYTES = STATES_OFFSET + (ClusterLayout.METADATA_PARTITION + 1) * Integer.BYTES;
 
-    /** A marker without a log has no run, and keeps a lock in those fields. */
-    private static final int LOCK_HOLDER_OFFSET = RUN_OFFSET;
+    /** A marker without a log has no run, and keeps the offset and the length of a lock in that field. */
+    private static final int LOCK_LOCATION_OFFSET = RUN_OFFSET;
 
-    private static final int LOCK_ATTEMPT_OFFSET = STARTING_RUN_OFFSET;
+    /** The versions of a lock alternate between two slots, which replace the states of the data partitions. */
+    private static final int LOCK_SLOT_BYTES = ClusterLayout.METADATA_PARTITION * Integer.BYTES / 2;
 
     /** A partition's state is this, or the peer of a suspended replica, or {@code NO_NODE}. */
     private static final int VERIFIED = -1;
@@ -94,19 +96,19 @@ public final class MarkerFile {
         return Files.exists(path) && path.toFile().length() == 0;
     }
 
-    /** Returns the node that was passed to {@link #storeLock}, or {@code NO_NODE}. */
-    public int getLockHolderId() {
-        return (int) memory.get(JAVA_LONG, LOCK_HOLDER_OFFSET);
+    /** Returns what was last passed to {@link #storeLock}, or no bytes. */
+    public byte[] readLock() {
+        long location = memory.get(JAVA_LONG, LOCK_LOCATION_OFFSET);
+        return memory.asSlice(location >> Integer.SIZE, location & 0xFFFF_FFFFL).toArray(JAVA_BYTE);
     }
 
-    public long getLockAttemptId() {
-        return memory.get(JAVA_LONG, LOCK_ATTEMPT_OFFSET);
-    }
-
-    /** Records the lock of a restored node. No log may use this marker. */
-    public void storeLock(int holderId, long attemptId) {
-        storeLong(LOCK_ATTEMPT_OFFSET, attemptId);
-        storeLong(LOCK_HOLDER_OFFSET, holderId);
+    /** Atomically replaces the lock of a restored node. No log may use this marker. */
+    public void storeLock(byte[] lock) {
+        boolean usesFirstSlot = memory.get(JAVA_LONG, LOCK_LOCATION_OFFSET) >> Integer.SIZE == STATES_OFFSET;
+        long offset = usesFirstSlot ? STATES_OFFSET + LOCK_SLOT_BYTES : STATES_OFFSET;
+        memory.asSlice(offset, LOCK_SLOT_BYTES).copyFrom(MemorySegment.ofArray(lock));
+        VarHandle.fullFence();
+        storeLong(LOCK_LOCATION_OFFSET, offset << Integer.SIZE | lock.length);
     }
 
     /** Creates the file if it is missing. If it cannot be used, the marker is only in this process's memory. */

@@ -21,7 +21,8 @@ import java.util.function.Consumer;
  * metadata. The answer is a response to request id 0.
  */
 public final class NodeHello {
-    public static final int MAX_FRAME_BYTES = 1024;
+    /** Has room for the restore tokens of the largest cluster. */
+    public static final int MAX_FRAME_BYTES = 5 << 10;
 
     private final NodeConfig config;
     private final byte[] fingerprint;
