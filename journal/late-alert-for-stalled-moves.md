@@ -5,4 +5,4 @@
 - **Fix.** It requires running moves now and 30 minutes ago, and no `for`.
 - **Test.** `monitoring/alerts-test.yaml` failed before.
 - **Cost.** Operators load the new rules.
-- **Elsewhere.** The other rules with both have a `for` of at most 5 minutes.
+- **Elsewhere.** `VelocityCheckpointsStalled` took 20 minutes instead of 15, and is corrected too. The ranges of the other rules only smooth a rate.

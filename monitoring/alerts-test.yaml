@@ -104,3 +104,15 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 71m
         exp_samples: [{labels: '{alertname="VelocityMoveStalled"}', value: 1}]
+  # The last checkpoint finishes after 20 minutes.
+  - interval: 1m
+    input_series:
+      - {series: 'velocity_uncheckpointed_bytes{instance="n1",partition="0"}', values: 99000000x40}
+      - {series: 'velocity_checkpoint_duration_seconds_count{instance="n1"}', values: 0+1x20 20x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 34m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples: [{labels: '{alertname="VelocityCheckpointsStalled"}', value: 1}]

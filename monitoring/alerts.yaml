@@ -100,7 +100,7 @@ groups:
       - alert: VelocityCheckpointsStalled
         expr: |
           sum by (instance) (velocity_uncheckpointed_bytes) > 64 * 1024 * 1024
-          and on (instance) increase(velocity_checkpoint_duration_seconds_count[15m]) == 0
+          and on (instance) increase(velocity_checkpoint_duration_seconds_count[10m]) == 0
         for: 5m
         labels: {severity: warning}
         annotations:

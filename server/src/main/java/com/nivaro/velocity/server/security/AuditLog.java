@@ -157,7 +157,12 @@ final class AuditLog {
     /** Opens the file each time, so that an external tool may move it. */
     private void appendText(Path currentFile, CharSequence text) throws IOException {
         if (currentFile.toFile().length() >= maxFileBytes) {
-            for (int index = ROTATED_FILE_COUNT; index > 0; index--) {
+            // Only the files before the first free index move, so that repeating a failed rotation deletes none.
+            int freeIndex = 1;
+            while (freeIndex < ROTATED_FILE_COUNT && !Files.notExists(Path.of(currentFile + "." + freeIndex))) {
+                freeIndex++;
+            }
+            for (int index = freeIndex; index > 0; index--) {
                 Path source = index == 1 ? currentFile : Path.of(currentFile + "." + (index - 1));
                 if (Files.exists(source)) {
                     Files.move(source, Path.of(currentFile + "." + index), REPLACE_EXISTING);

@@ -85,6 +85,21 @@ class AuditLogTest {
     }
 
     @Test
+    void deletesNoFurtherFileWhenAFailedRotationIsRepeated() throws IOException {
+        // The rotation has renamed every file but the current one.
+        Path file = Files.writeString(directory.resolve("audit.jsonl"), "1\n");
+        for (int index = 2; index <= AuditLog.ROTATED_FILE_COUNT; index++) {
+            Files.writeString(Path.of(file + "." + index), index + "\n");
+        }
+
+        var _ = new AuditLog(file, 1, 1);
+
+        for (int index = 1; index <= AuditLog.ROTATED_FILE_COUNT; index++) {
+            assertThat(Path.of(file + "." + index)).hasContent(String.valueOf(index));
+        }
+    }
+
+    @Test
     void reportsRecordsThatCouldNotBeWritten() throws IOException {
         Path file = directory.resolve("audit.jsonl");
         AuditLog audit = new AuditLog(file, 1, AuditLog.DEFAULT_MAX_FILE_BYTES);
