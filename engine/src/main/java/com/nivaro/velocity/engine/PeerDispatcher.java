@@ -55,6 +55,8 @@ final class PeerDispatcher {
                 replica.getReplicaState()
                         .getDigestComparison()
                         .receiveSample(fromNodeId, frame, inputClock.readNanos());
+            case DIGEST_PROBES ->
+                replica.getReplicaState().getDigestComparison().receiveProbes(fromNodeId, frame);
             case SUSPECT_DELTAS -> replica.getSuspectDeltaReceiver().receiveReport(fromNodeId, frame);
             case SUSPECT_DELTAS_LOGGED ->
                 replica.getReplicaState().getSuspectDeltaReporter().receiveConfirmation(frame);

@@ -191,16 +191,30 @@ public final class TestReplica implements AutoCloseable {
 
     /** Discards the memory, restores the last completed checkpoint and applies the log after it. */
     public void restartReplica(long hashSeed) {
-        state.close();
-        openCut = null;
-        state = new PartitionState(schema, partition, partitionCount, hashSeed, metadata);
-        for (EventReplay replay : state.listEventReplays()) {
+        try (PartitionState previous = state;
+                PartitionState copy = restoreState(hashSeed)) {
+            openCut = null;
+            state = restoreState(hashSeed);
+            ByteWriter entry = beginEntry(previous.getLogTime());
+            previous.writeDigestCommand(entry);
+            copy.writeDigestCommand(entry);
+            List.of(previous, copy).forEach(compared -> compared.applyEntry(EPOCH, entry.toByteArray(), 1, null));
+            assertThat(copy.getDigest().getSampleValue())
+                    .as("digest of the restored window entries")
+                    .isEqualTo(previous.getDigest().getSampleValue());
+        }
+        requireEqualDigests();
+    }
+
+    private PartitionState restoreState(long hashSeed) {
+        PartitionState restored = new PartitionState(schema, partition, partitionCount, hashSeed, metadata);
+        for (EventReplay replay : restored.listEventReplays()) {
             scanRecords(replay);
             replay.completeReplay();
         }
-        segments.forEach(segment -> segment.chunks().forEach(state::replayWindowChunk));
-        log.subList(checkpointIndex, log.size()).forEach(payload -> state.applyEntry(EPOCH, payload, 1, null));
-        requireEqualDigests();
+        segments.forEach(segment -> segment.chunks().forEach(restored::replayWindowChunk));
+        log.subList(checkpointIndex, log.size()).forEach(payload -> restored.applyEntry(EPOCH, payload, 1, null));
+        return restored;
     }
 
     private void requireEqualDigests() {

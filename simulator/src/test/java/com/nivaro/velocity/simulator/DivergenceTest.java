@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.nivaro.velocity.engine.host.EngineOptions;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.simulator.cluster.ClusterSettings;
+import com.nivaro.velocity.simulator.cluster.SimulatedCluster;
 import com.nivaro.velocity.simulator.cluster.SimulatedNode;
+import com.nivaro.velocity.simulator.history.Operation.Append;
 import com.nivaro.velocity.simulator.history.Operation.Bounds;
 import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
 import com.nivaro.velocity.simulator.history.Response.Aggregates;
@@ -167,12 +169,7 @@ class DivergenceTest {
         Scenario scenario = Scenario.startAtFeatureLevel(featureLevel);
         try (var _ = scenario.simulation) {
             scenario.cluster.getFeatureActivation().activateSecondLevel();
-            appendAcrossTwoDigestCommands(scenario);
-            scenario.cluster.getNodes().forEach(SimulatedNode::requestCheckpoints);
-            scenario.runForMillis(500);
-            scenario.cluster.getNodes().forEach(SimulatedNode::kill);
-            scenario.cluster.getNode(3).getDisk().wipe();
-            scenario.cluster.getNodes().forEach(SimulatedNode::start);
+            restartNodesWithEmptyNode3(scenario);
             // This is less than the time until the next digest command.
             scenario.runForMillis(3_000);
             assertServing(scenario, 1);
@@ -181,6 +178,30 @@ class DivergenceTest {
                     .forEach(nodeId ->
                             scenario.cluster.getDivergences().repeatWindowInputs(scenario.cluster.getNode(nodeId), 0));
             scenario.sendOnce(scenario.createCharge(5), 1);
+            scenario.runForMillis(DETECTION_MILLIS);
+
+            assertDisputed(scenario, 1, 2, 3);
+        }
+    }
+
+    /** Only node 2 has a key, so neither the owner nor its copy can name it. The key is in no sliding window. */
+    @Test
+    void confirmsNoCopyThatLacksAKeyOfAFollower() {
+        Scenario scenario = Scenario.startAtFeatureLevel(featureLevel);
+        try (var _ = scenario.simulation) {
+            scenario.cluster.getFeatureActivation().activateSecondLevel();
+            String merchant = scenario.findKey(1);
+            long now = scenario.append(scenario.simulation.workload.createCharge(merchant, merchant, 5))
+                    .asOf();
+            Append charge = scenario.simulation.workload.createCharge(scenario.findKey(2), merchant, 5);
+            scenario.append(
+                    new Append(charge.id(), charge.card(), merchant, 5, now - SimulatedCluster.LONG_WINDOW_MILLIS));
+            restartNodesWithEmptyNode3(scenario);
+
+            scenario.cluster.getDivergences().copyWindowInputs(scenario.cluster.getNode(2), 2, 0);
+            scenario.runForMillis(3_000);
+            assertThat(scenario.getOwnerId(0)).isEqualTo(1);
+            scenario.append(scenario.createCharge(5));
             scenario.runForMillis(DETECTION_MILLIS);
 
             assertDisputed(scenario, 1, 2, 3);
@@ -243,6 +264,15 @@ class DivergenceTest {
             assertThat(scenario.cluster.getEventCounts()).containsEntry("checkpoint_transfers", 2L);
             assertServing(scenario, 6);
         }
+    }
+
+    private static void restartNodesWithEmptyNode3(Scenario scenario) {
+        appendAcrossTwoDigestCommands(scenario);
+        scenario.cluster.getNodes().forEach(SimulatedNode::requestCheckpoints);
+        scenario.runForMillis(500);
+        scenario.cluster.getNodes().forEach(SimulatedNode::kill);
+        scenario.cluster.getNode(3).getDisk().wipe();
+        scenario.cluster.getNodes().forEach(SimulatedNode::start);
     }
 
     /** Leaves node 3 down, and nodes 1 and 2 quarantined, each with a checkpoint from after the divergence. */

@@ -90,6 +90,10 @@ public final class DigestComparison {
     private boolean isContradicted;
     private boolean hasRecordComparisonTimedOut;
 
+    // The epoch and the sample's offset when this replica last sent probes.
+    private long probedEpoch;
+    private long probedOffset;
+
     DigestComparison(
             ShardContext context,
             int partition,
@@ -102,6 +106,7 @@ public final class DigestComparison {
         this.raft = raft;
         this.state = state;
         digest = state.getDigest();
+        digest.setOwnNodeId(context.config().nodeId());
         isCopy = flags.contains(ReplicaFlag.COPIED);
         isOutvoted = flags.contains(ReplicaFlag.OUTVOTED);
         hasMismatch = isOutvoted || flags.contains(ReplicaFlag.DISPUTED);
@@ -119,6 +124,12 @@ public final class DigestComparison {
                         body.hasRemaining() && body.readBoolean(),
                         body.hasRemaining() ? body.readLong() : null));
         compareSamples(nowNanos);
+    }
+
+    public void receiveProbes(int fromNodeId, ByteReader body) {
+        if (raft.isOwner() && raft.getVoterIds().contains(fromNodeId)) {
+            digest.addPeerProbes(fromNodeId, body.readBytes(body.getRemaining()));
+        }
     }
 
     /** Returns whether the state is known to be wrong, and should be replaced now. */
@@ -167,7 +178,8 @@ public final class DigestComparison {
         hasServed |= findQuarantineReason(nowNanos) == null;
         if (digest.getSampleOffset() != ownSample.offset()) {
             ownSample = new Sample(digest.getSampleOffset(), digest.getSampleValue());
-            isSampleComplete = digest.hasSampledAllWindows() || !(isSecondLevelActive() || state.hasActiveRules());
+            isSampleComplete = digest.hasSampledAllWindows(listOtherVoterIds())
+                    || !(isSecondLevelActive() || state.hasActiveRules());
             nextSendNanos = nowNanos;
             hasUnconfirmedInterval |= !isIntervalConfirmed || (hasServed && digest.getSampleCount() > sampleCount + 1);
             // The sample of a restored checkpoint is from before this process sent any delta.
@@ -185,6 +197,10 @@ public final class DigestComparison {
             nextVerificationNanos = nowNanos + VERIFICATION_INTERVAL_NANOS;
             updateProbing();
             verifyWindows(nowNanos);
+            if (!raft.isOwner()) {
+                digest.clearPeerProbes();
+                sendProbes();
+            }
         }
         if (ownSample.offset() > 0 && nowNanos >= nextSendNanos) {
             nextSendNanos = nowNanos + SEND_INTERVAL_NANOS;
@@ -194,6 +210,30 @@ public final class DigestComparison {
 
     private void updateProbing() {
         digest.setWritesProbes(isSecondLevelActive());
+    }
+
+    /** Sends one batch per digest command. A copy and its source can both lack a key that only this replica has. */
+    private void sendProbes() {
+        int ownerNodeId = raft.getOwnerNodeId();
+        if ((probedEpoch != raft.getEpoch() || probedOffset != ownSample.offset())
+                && !hasMismatch
+                && isSecondLevelActive()
+                && ownerNodeId != NodeAddress.NO_NODE
+                && context.messenger().isWritable(ownerNodeId)
+                && votesByNodeId.values().stream().anyMatch(Vote::isCopy)) {
+            probedEpoch = raft.getEpoch();
+            probedOffset = ownSample.offset();
+            context.messenger()
+                    .beginMessage(PeerMessageType.DIGEST_PROBES, ownerNodeId, partition)
+                    .writeBytes(digest.encodeProbes());
+            context.messenger().endMessage();
+        }
+    }
+
+    private List<Integer> listOtherVoterIds() {
+        return raft.getVoterIds().stream()
+                .filter(nodeId -> nodeId != context.config().nodeId())
+                .toList();
     }
 
     private boolean isSecondLevelActive() {
@@ -246,9 +286,7 @@ public final class DigestComparison {
         isIntervalConfirmed |= votes.stream()
                 .anyMatch(vote -> !vote.isCopy() && Objects.equals(vote.recordHash(), digest.getSampleRecordHash()));
         // During a move there are three other voters, of which two can be a source and its copy.
-        long otherVoterCount = raft.getVoterIds().stream()
-                .filter(nodeId -> nodeId != context.config().nodeId())
-                .count();
+        int otherVoterCount = listOtherVoterIds().size();
         boolean hasEnoughVotes = independentSamples.size() >= 2 || votes.size() >= Math.max(2, otherVoterCount);
         if ((!isContradicted && hasEnoughVotes) || (!isCopy && independentSamples.contains(ownSample))) {
             isCopy &= !isSampleComplete;

@@ -35,6 +35,8 @@ public enum PeerMessageType {
     REFUSED_WRITES(9),
     /** Between the replicas of one partition: the offset of the last applied digest command, the digest there, and whether the state is an unconfirmed copy. From level 2 also whether it is quarantined, and the hash of the last interval's records. */
     DIGEST_SAMPLE(21),
+    /** From a follower to its owner, from level 2, while another voter is an unconfirmed copy: a batch of {@code WindowProbes}. */
+    DIGEST_PROBES(36),
 
     /** From a diverged replica to the owner of every partition, from level 2: its partition, and the id of the report. */
     SUSPECT_DELTAS(30),

@@ -173,6 +173,21 @@ public final class ColumnStore implements AutoCloseable {
                 : tables[column - replayedCount].table.getClock();
     }
 
+    /** Returns the table that has a column's entries by key. That of a replayed column has only expired ones, or is null. */
+    @Nullable
+    AggregateTable prepareEntryTable(int column, long logTime) {
+        return column < replayedCount
+                ? store.prepareExpiredTable(slotByColumn[column], logTime)
+                : tables[column - replayedCount].table;
+    }
+
+    /** Returns the {@link WindowStore#computeTimeChecksum} of each replayed column. */
+    long[] computeTimeChecksums(long logTime) {
+        return Arrays.stream(slotByColumn, 0, replayedCount)
+                .mapToLong(slot -> store.computeTimeChecksum(slot, logTime))
+                .toArray();
+    }
+
     /** Returns the time of the loaded results. */
     long getResultTime() {
         return resultTime;

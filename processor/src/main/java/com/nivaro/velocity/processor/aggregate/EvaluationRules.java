@@ -104,6 +104,16 @@ public final class EvaluationRules {
         return true;
     }
 
+    /** Returns the time up to which neither a read nor {@link #tryLoadAggregate} depends on the entries of {@code window}. */
+    long getReadableCutoff(KeyWindows key, TimeWindow window, long logTime) {
+        if (key.getColumns().getStore().keepsExpiredEntries() && window instanceof TimeWindow.Sliding sliding) {
+            long oldestTime = logTime - Lateness.computeMaxMillis(sliding.lengthMillis());
+            return window.getCutoff(
+                    Math.max(oldestTime, startTimes[key.getDefinition().streamId()]));
+        }
+        return window.getCutoff(logTime);
+    }
+
     /** Writes nothing before the activation, so that release 0.2.0 can read the checkpoint. */
     public void writeCheckpoint(ByteWriter metadata) {
         if (isActive) {

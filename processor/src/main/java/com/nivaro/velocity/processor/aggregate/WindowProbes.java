@@ -1,111 +1,119 @@
 package com.nivaro.velocity.processor.aggregate;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import com.nivaro.velocity.processor.definition.AggregateFunction;
 import com.nivaro.velocity.processor.format.StateDigest;
 import com.nivaro.velocity.processor.window.KeyCursor;
-import com.nivaro.velocity.processor.window.WindowStore;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Brings the window tables into the {@link StateDigest}. The layout of a table differs between replicas, so the owner
- * lists keys, the next ones of a pass over its tables, and every replica hashes its values for them. A probe is a {@code
- * var} stream, a {@code var} key index and the sized key. An empty key marks the end of a pass that has skipped no table.
+ * Brings the window tables into the {@link StateDigest}. The layout of a table differs between replicas, so one of them
+ * writes the next batch of its {@link ProbePass}, and every replica hashes its own state for those probes. A batch is
+ * the {@code var} revision, the {@code i64} hash of the previous batch of its pass, the sized probes, and whether it ends a
+ * pass that has skipped no table.
  */
 public final class WindowProbes implements StateDigest.WindowAccess {
-    // These bound the size of one digest command, and the time that applying it takes.
-    private static final int MAX_COMMAND_BYTES = 32 * 1024;
-    private static final int MAX_VALUE_COUNT = 8 * 1024;
-    private static final int MAX_RECORD_COUNT = 16 * 1024;
+    private static final Hasher64 HASHER = Hashing.polymurHash2_0(0, 0);
+    private static final long NO_PREVIOUS_BATCH = 0;
 
-    /** Replicas that were upgraded from different checkpoints of 0.1.0 can differ in a table's completion time. */
-    private static final long COMPLETION_MARGIN_MILLIS = TimeUnit.HOURS.toMillis(1);
+    private record Batch(long revision, long previousHash, List<Probe> probes, boolean completesPass) {
+        static Batch decode(byte[] encoded) {
+            ByteReader reader = new ByteReader(encoded);
+            Batch batch = new Batch(reader.readVarLong(), reader.readLong(), readProbes(reader), reader.readBoolean());
+            reader.requireEnd();
+            return batch;
+        }
+
+        private static List<Probe> readProbes(ByteReader reader) {
+            List<Probe> probes = new ArrayList<>();
+            for (ByteReader content = new ByteReader(reader.readSizedBytes()); content.hasRemaining(); ) {
+                probes.add(Probe.read(content));
+            }
+            return probes;
+        }
+    }
 
     private final PartitionWindows windows;
     private final LongSupplier logTime;
-    private final LongSupplier epoch;
     private final KeyCursor cursor = new KeyCursor();
-    private int probedIndex;
+    /** The hash of the last batch of each unfinished pass that has been hashed without a gap. */
+    private final Map<Integer, Long> lastBatchHashByNodeId = new HashMap<>();
+
+    private final Set<Integer> completedNodeIds = new HashSet<>();
+    private @Nullable ProbePass pass;
+    private long writtenBatchHash;
     private int verifiedIndex;
-    private int remainingValueCount;
-    private boolean hasSkippedTable;
 
-    /** The epoch of the last applied end of a pass, or -1. Each owner has a cursor of its own. */
-    private long passEndEpoch = -1;
-
-    private boolean hasHashedAllKeys;
-
-    public WindowProbes(PartitionWindows windows, LongSupplier logTime, LongSupplier epoch) {
-        this.epoch = epoch;
+    public WindowProbes(PartitionWindows windows, LongSupplier logTime) {
         this.windows = windows;
         this.logTime = logTime;
     }
 
     @Override
-    public void writeProbes(ByteWriter command) {
-        List<KeyWindows> allWindows = windows.listCurrentWindows();
-        int endSize = command.getSize() + MAX_COMMAND_BYTES;
-        remainingValueCount = MAX_VALUE_COUNT;
-        for (int count = 0; count < allWindows.size(); count++) {
-            KeyWindows keyWindows = allWindows.get(probedIndex % allWindows.size());
-            WindowStore store = keyWindows.getColumns().getStore();
-            KeyCursor.KeyVisitor visitor = key -> {
-                command.writeVarLong(keyWindows.getDefinition().streamId())
-                        .writeVarLong(keyWindows.getDefinition().index())
-                        .writeVarLong(key.getSize())
-                        .writeBytes(key.getArray(), 0, key.getSize());
-                remainingValueCount -= keyWindows.getColumns().getColumns().size();
-                return remainingValueCount > 0 && command.getSize() < endSize;
-            };
-            if (!isComparable(store)) {
-                hasSkippedTable = true;
-                cursor.resetPosition();
-            } else if (!store.visitKeys(cursor, MAX_RECORD_COUNT, visitor)) {
-                return;
-            }
-            probedIndex = (probedIndex + 1) % allWindows.size();
-            if (probedIndex == 0) {
-                if (!hasSkippedTable) {
-                    command.writeVarLong(0).writeVarLong(0).writeVarLong(0);
-                }
-                hasSkippedTable = false;
-            }
+    public byte[] encodeProbes() {
+        if (pass == null || pass.getRevision() != windows.getSchema().getRevision()) {
+            pass = new ProbePass(windows, cursor);
+            writtenBatchHash = NO_PREVIOUS_BATCH;
         }
+        ByteWriter probes = new ByteWriter();
+        boolean isLast = pass.writeBatch(logTime.getAsLong(), probes);
+        byte[] encoded = new ByteWriter()
+                .writeVarLong(pass.getRevision())
+                .writeLong(writtenBatchHash)
+                .writeSizedBytes(probes.toByteArray())
+                .writeBoolean(isLast && !pass.hasSkippedTable())
+                .toByteArray();
+        writtenBatchHash = HASHER.hashBytesToLong(encoded);
+        pass = isLast ? null : pass;
+        return encoded;
     }
 
     @Override
-    public long hashProbes(ByteReader probes) {
-        HashStream64 hash = Hashing.polymurHash2_0(0, 0).hashStream();
-        while (probes.hasRemaining()) {
-            ColumnStore columns =
-                    windows.getWindows(probes.readVarInt(), probes.readVarInt()).getColumns();
-            int keyLength = probes.readVarInt();
-            if (keyLength == 0) {
-                hasHashedAllKeys |= passEndEpoch == epoch.getAsLong();
-                passEndEpoch = epoch.getAsLong();
-                continue;
-            }
-            columns.loadResults(probes.getArray(), probes.skipBytes(keyLength), keyLength, logTime.getAsLong());
-            for (int column = 0; column < columns.getColumns().size(); column++) {
-                if (hasTextResult(columns, column)) {
-                    ByteWriter text = columns.getTextResult(column);
-                    hash.putBytes(text.getArray(), 0, text.getSize());
-                } else {
-                    hash.putLong(columns.getLowResult(column)).putLong(columns.getHighResult(column));
-                }
+    public boolean canHashProbes(byte[] encoded) {
+        Batch batch = Batch.decode(encoded);
+        return batch.revision == windows.getSchema().getRevision()
+                && batch.probes.stream().allMatch(probe -> probe.hasValidIndexes(windows))
+                && batch.probes.stream()
+                        .mapToInt(Probe::getWindowsIndex)
+                        .distinct()
+                        .allMatch(index ->
+                                Probe.isComparable(windows.getWindows(index).getColumns(), logTime.getAsLong()));
+    }
+
+    @Override
+    public long hashProbes(int nodeId, byte[] encoded) {
+        Batch batch = Batch.decode(encoded);
+        Long lastBatchHash = lastBatchHashByNodeId.remove(nodeId);
+        if (batch.revision != windows.getSchema().getRevision()) {
+            return 0;
+        }
+        if (batch.previousHash == NO_PREVIOUS_BATCH || Objects.equals(lastBatchHash, batch.previousHash)) {
+            if (batch.completesPass) {
+                completedNodeIds.add(nodeId);
+            } else {
+                lastBatchHashByNodeId.put(nodeId, HASHER.hashBytesToLong(encoded));
             }
         }
+        HashStream64 hash = HASHER.hashStream();
+        ByteWriter buffer = new ByteWriter();
+        batch.probes.forEach(probe -> probe.hashState(windows, logTime.getAsLong(), buffer, hash));
         return hash.getAsLong();
     }
 
     @Override
-    public boolean hasHashedAllKeys() {
-        return hasHashedAllKeys;
+    public Set<Integer> getCompletedNodeIds() {
+        return completedNodeIds;
     }
 
     @Override
@@ -113,18 +121,5 @@ public final class WindowProbes implements StateDigest.WindowAccess {
         List<KeyWindows> allWindows = windows.listCurrentWindows();
         verifiedIndex = (verifiedIndex + 1) % allWindows.size();
         return allWindows.get(verifiedIndex).getColumns().getStore().verifyNextPages() && !cursor.hasDamagedKey();
-    }
-
-    private boolean isComparable(WindowStore store) {
-        return store.listClocks().stream()
-                .allMatch(clock -> clock.getCompletionTime() < logTime.getAsLong() - COMPLETION_MARGIN_MILLIS);
-    }
-
-    /** The numeric result of such a column can be an address. */
-    private static boolean hasTextResult(ColumnStore columns, int index) {
-        Column column = columns.getColumns().get(index);
-        return column.isText()
-                && (column.function() == AggregateFunction.FIRST || column.function() == AggregateFunction.LAST)
-                && columns.getHighResult(index) != 0;
     }
 }

@@ -30,7 +30,10 @@ public enum CommandType {
     DELIVER_RUNS(60),
     /** Pairs of {@code var} destination and {@code var} sequence number, up to which the outbox is discarded. */
     TRIM(9),
-    /** The {@code var} offset of an earlier digest command and the owner's {@code i64} digest at that offset. */
+    /**
+     * The {@code var} offset of an earlier digest command and the owner's {@code i64} digest at that offset. From feature
+     * level 2, pairs of a {@code var} node and a sized batch of its {@code WindowProbes} follow.
+     */
     DIGEST(15),
     /** A {@link #DIGEST} of release 0.1.0, which computed another hash. It has no effect. */
     LEGACY_DIGEST(10),

@@ -2,6 +2,11 @@ package com.nivaro.velocity.processor.format;
 
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +24,8 @@ public final class StateDigest {
 
     private final CRC32C recordChecksum = new CRC32C();
     private final CRC32C inputChecksum = new CRC32C();
+    private final Map<Integer, byte[]> peerProbesByNodeId = new TreeMap<>();
+    private int ownNodeId;
     private boolean isStarted;
     private long value;
     private long sampleOffset;
@@ -35,14 +42,17 @@ public final class StateDigest {
 
     /** The window tables, whose memory differs between replicas. */
     public interface WindowAccess {
-        /** Writes some keys; successive calls cover all. */
-        void writeProbes(ByteWriter command);
+        /** Returns a batch that names some keys; successive calls make passes over all. */
+        byte[] encodeProbes();
 
-        /** Consumes the result of {@link #writeProbes}, and returns a hash of the keys' values at log time. */
-        long hashProbes(ByteReader probes);
+        /** Returns whether a batch from another replica is valid for the current state. Throws if it is malformed. */
+        boolean canHashProbes(byte[] batch);
 
-        /** Returns whether {@link #hashProbes} has covered a whole pass over the keys. */
-        boolean hasHashedAllKeys();
+        /** Returns a hash of the state at log time that a batch from the replica on {@code nodeId} names. */
+        long hashProbes(int nodeId, byte[] batch);
+
+        /** Returns the nodes of which {@link #hashProbes} has covered a whole pass. */
+        Set<Integer> getCompletedNodeIds();
 
         /** Checks a small part of the tables without a peer, and returns false if it is damaged. */
         boolean verifyNextPages();
@@ -57,14 +67,40 @@ public final class StateDigest {
         writesProbes = isEnabled;
     }
 
+    public void setOwnNodeId(int nodeId) {
+        ownNodeId = nodeId;
+    }
+
+    /** On a follower, returns the argument of the owner's {@link #addPeerProbes}. */
+    public byte[] encodeProbes() {
+        return Objects.requireNonNull(windows).encodeProbes();
+    }
+
+    /** Adds a follower's batch to the next command, because the owner cannot name a key that it has lost. */
+    public void addPeerProbes(int nodeId, byte[] batch) {
+        if (Objects.requireNonNull(windows).canHashProbes(batch)) {
+            peerProbesByNodeId.put(nodeId, batch);
+        }
+    }
+
+    public void clearPeerProbes() {
+        peerProbesByNodeId.clear();
+    }
+
     /** See {@link WindowAccess#verifyNextPages}. */
     public boolean verifyNextWindowPages() {
         return windows == null || windows.verifyNextPages();
     }
 
-    /** Returns whether the samples since this instance was created cover the window values of all keys. */
+    /** Returns whether the samples since this instance was created cover all keys that some replica has. */
     public boolean hasSampledAllWindows() {
-        return windows == null || windows.hasHashedAllKeys();
+        return windows == null || !windows.getCompletedNodeIds().isEmpty();
+    }
+
+    /** Like {@link #hasSampledAllWindows()}, and they also cover those of the replica on each of {@code nodeIds}. */
+    public boolean hasSampledAllWindows(Collection<Integer> nodeIds) {
+        return hasSampledAllWindows()
+                && (windows == null || windows.getCompletedNodeIds().containsAll(nodeIds));
     }
 
     public long getSampleCount() {
@@ -124,8 +160,13 @@ public final class StateDigest {
         int prefixOffset = CommandType.DIGEST.beginCommand(entry);
         entry.writeVarLong(sampleOffset).writeLong(sampleValue);
         if (writesProbes && windows != null) {
-            windows.writeProbes(entry);
+            WindowAccess access = windows;
+            peerProbesByNodeId.values().removeIf(batch -> !access.canHashProbes(batch));
+            peerProbesByNodeId.forEach(
+                    (nodeId, batch) -> entry.writeVarLong(nodeId).writeSizedBytes(batch));
+            entry.writeVarLong(ownNodeId).writeSizedBytes(access.encodeProbes());
         }
+        clearPeerProbes();
         SizePrefix.endContent(entry, prefixOffset);
     }
 
@@ -139,8 +180,8 @@ public final class StateDigest {
         if (ownerOffset == sampleOffset && ownerValue != sampleValue) {
             mismatchCount++;
         }
-        if (command.hasRemaining() && windows != null) {
-            mixValue(windows.hashProbes(command));
+        while (command.hasRemaining() && windows != null) {
+            mixValue(windows.hashProbes(command.readVarInt(), command.readSizedBytes()));
         }
         sampleCount++;
         sampleRecordHash = intervalRecordHash;

@@ -29,7 +29,7 @@ public record PartitionComponents(
         PartitionWindows windows = new PartitionWindows(schema, partitionCount, hashSeed, inputLog);
         RecentRecords records = new RecentRecords(hashSeed, digest);
         ApplyProgress progress = new ApplyProgress();
-        digest.setWindows(new WindowProbes(windows, progress::getLogTime, progress::getEpoch));
+        digest.setWindows(new WindowProbes(windows, progress::getLogTime));
         return new PartitionComponents(
                 progress,
                 digest,

@@ -149,6 +149,16 @@ public abstract class AggregateTable implements AutoCloseable {
     /** Frees what an entry that is being removed refers to. */
     void releaseEntry(long address) {}
 
+    /** Returns false for an entry that is equivalent to no entry. */
+    boolean affectsResults(long address) {
+        return true;
+    }
+
+    /** Writes an entry for {@link #restoreEntries}. */
+    final void writeEntry(long address, ByteWriter snapshot) {
+        writeValue(address, snapshot.writeVarLong(encodeTime(address)));
+    }
+
     /** Returns the time of an entry as a snapshot stores it. */
     long encodeTime(long address) {
         return getWord(address, 0);

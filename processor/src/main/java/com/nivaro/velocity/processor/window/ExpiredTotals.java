@@ -27,6 +27,10 @@ final class ExpiredTotals implements AutoCloseable {
         return latenessMillis;
     }
 
+    SumTable getTable(int column) {
+        return tablesByColumn[column];
+    }
+
     /** Adds an event that has already left the window when it arrives. */
     void addEvent(WindowKey key, long time, long[] values, int firstColumn, long cutoff) {
         for (int column = 0; column < tablesByColumn.length; column++) {

@@ -1,12 +1,14 @@
 package com.nivaro.velocity.processor.window;
 
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Visits the keys of a {@link WindowStore} in passes, once for each table that has them. The store may change between calls. */
 public final class KeyCursor {
     private final ByteWriter key = new ByteWriter();
-    private int tableIndex;
+    /** The tables that the pass has not finished. One that is created later has only the entries of later events. */
+    private final List<KeyTable> remainingTables = new ArrayList<>();
 
     /** The last visited record, or {@link RecordPool#NO_ID} before the first of a table. */
     private int id = RecordPool.NO_ID;
@@ -26,18 +28,24 @@ public final class KeyCursor {
 
     /** Continues the pass for at most {@code maxRecordCount} used or free records, and returns whether it has ended. */
     boolean visitKeys(WindowStore store, List<KeyTable> tables, int maxRecordCount, KeyVisitor visitor) {
-        for (int count = 0; count < maxRecordCount && tableIndex < tables.size(); count++) {
-            KeyTable table = tables.get(tableIndex);
+        if (remainingTables.isEmpty()) {
+            remainingTables.addAll(tables);
+        } else if (!tables.contains(remainingTables.getFirst())) {
+            id = RecordPool.NO_ID;
+        }
+        remainingTables.retainAll(tables);
+        for (int count = 0; count < maxRecordCount && !remainingTables.isEmpty(); count++) {
+            KeyTable table = remainingTables.getFirst();
             RecordPool records = table.getRecords();
             int endId = RecordPool.getFirstId(records.getPageLimit());
             id = records.findPreviousId(id == RecordPool.NO_ID ? endId : Math.min(id, endId));
             if (id == RecordPool.NO_ID) {
-                tableIndex++;
+                remainingTables.removeFirst();
             } else if (table.hasKey(id) && !visitor.visitKey(loadKey(store, records.getAddress(id)))) {
                 return false;
             }
         }
-        if (tableIndex < tables.size()) {
+        if (!remainingTables.isEmpty()) {
             return false;
         }
         resetPosition();
@@ -46,7 +54,7 @@ public final class KeyCursor {
 
     /** Makes the next visit start a new pass. */
     public void resetPosition() {
-        tableIndex = 0;
+        remainingTables.clear();
         id = RecordPool.NO_ID;
     }
 

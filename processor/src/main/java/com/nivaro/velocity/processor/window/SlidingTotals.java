@@ -31,23 +31,30 @@ final class SlidingTotals implements AutoCloseable {
 
     private final SlabAllocator allocator = new SlabAllocator();
     private final BlockCache blocks = new BlockCache(allocator);
-    private final ExpiryQueue queue = new ExpiryQueue(allocator);
+    private final ExpiryQueue queue;
     private final KeyTable keys;
     private final PageChecksums checksums;
     private final EntryCodec codec;
     private final Prefetcher prefetcher;
     private final long[] buffer;
+    private final long[] times;
+    private final TimeChecksums logTimeChecksums;
+    private final TimeChecksums readTimeChecksums;
     private final int columnCount;
     private final int readTotalsOffset;
     private long latestTime = Long.MIN_VALUE;
     private @Nullable ExpiredTotals expiredTotals;
     private int digitIndex;
 
-    /** The length of {@code buffer} is the number of entries in a slice. It and {@code prefetcher} may be shared. */
-    SlidingTotals(EntryCodec codec, long[] buffer, Prefetcher prefetcher) {
+    /** The length of {@code buffer} and {@code times} is the number of entries in a slice. They and {@code prefetcher} may be shared. */
+    SlidingTotals(EntryCodec codec, long[] buffer, long[] times, Prefetcher prefetcher) {
         this.codec = codec;
         this.buffer = buffer;
+        this.times = times;
         this.prefetcher = prefetcher;
+        queue = new ExpiryQueue(allocator, times);
+        logTimeChecksums = new TimeChecksums(codec);
+        readTimeChecksums = new TimeChecksums(codec);
         columnCount = codec.getColumnCount();
         readTotalsOffset = LOG_TOTALS_OFFSET + columnCount * Long.BYTES;
         keys = new KeyTable(allocator, blocks, readTotalsOffset + columnCount * Long.BYTES);
@@ -95,6 +102,8 @@ final class SlidingTotals implements AutoCloseable {
             long entry = codec.getEntry(index, id);
             addToTotals(id, content + LOG_TOTALS_OFFSET, entry, 1);
             addToTotals(id, content + readTotalsOffset, entry, 1);
+            logTimeChecksums.addEntry(time, entry, 1);
+            readTimeChecksums.addEntry(time, entry, 1);
             queue.addEntry(time, entry, logCutoff);
         } while (++index < codec.getEntryCount());
         addToWord(content, index);
@@ -126,6 +135,11 @@ final class SlidingTotals implements AutoCloseable {
                 Int128.addTo(totals, totalsIndex + 2 * column, total << shift, total >> 1 >> (Long.SIZE - 1 - shift));
             }
         }
+    }
+
+    /** Returns the checksums of the entries that the totals at {@code totalsOffset} cover. */
+    TimeChecksums getTimeChecksums(int totalsOffset) {
+        return totalsOffset == LOG_TOTALS_OFFSET ? logTimeChecksums : readTimeChecksums;
     }
 
     /** Moves the read edge towards {@code cutoff} by a slice, and returns whether it has further to go. */
@@ -190,6 +204,7 @@ final class SlidingTotals implements AutoCloseable {
         for (int index = 0; index < entryCount; index++) {
             int id = EntryCodec.getId(buffer[index]);
             addToTotals(id, keys.getContent(id) + readTotalsOffset, buffer[index], sign);
+            readTimeChecksums.addEntry(times[index], buffer[index], sign);
         }
     }
 
@@ -201,6 +216,7 @@ final class SlidingTotals implements AutoCloseable {
             int id = EntryCodec.getId(buffer[index]);
             long content = keys.getContent(id);
             addToTotals(id, content + LOG_TOTALS_OFFSET, buffer[index], -1);
+            logTimeChecksums.addEntry(times[index], buffer[index], -1);
             long references = addToWord(content, -1);
             buffer[unusedCount] = id;
             // Without a branch, because whether an entry is the last of its key is unpredictable.

@@ -66,7 +66,7 @@ public final class SnapshotCursor {
         int endSize = writer.getSize() + MAX_SLICE_BYTES;
         long entry = table.entries.findCeiling(nextEntry);
         for (; entry != NONE && writer.getSize() < endSize; entry = table.entries.findNext(entry)) {
-            table.writeValue(entry, writer.writeVarLong(table.encodeTime(entry)));
+            table.writeEntry(entry, writer);
         }
         if (entry != NONE) {
             isKeyIncomplete = true;

@@ -32,6 +32,11 @@ public final class SumTable extends AggregateTable {
     }
 
     @Override
+    boolean affectsResults(long address) {
+        return getWord(address, 1) != 0 || (!isCount && getWord(address, 2) != 0);
+    }
+
+    @Override
     void computeResult(long cutoff, long[] results, int resultIndex) {
         entries.sumWeights(cutoff, results, resultIndex);
     }

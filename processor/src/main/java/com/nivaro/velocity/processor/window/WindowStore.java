@@ -53,9 +53,10 @@ public final class WindowStore implements AutoCloseable {
         hasher = Hashing.polymurHash2_0(0, hashSeed);
         tables = new WindowTable[windows.size()];
         long[] buffer = new long[windows.isEmpty() ? 0 : SLICE_ENTRY_COUNT];
+        long[] times = new long[buffer.length];
         int firstColumn = 0;
         for (int index = 0; index < tables.length; index++) {
-            tables[index] = new WindowTable(windows.get(index), firstColumn, buffer, prefetcher);
+            tables[index] = new WindowTable(windows.get(index), firstColumn, buffer, times, prefetcher);
             firstColumn += windows.get(index).columnCount();
         }
         columnCount = firstColumn;
@@ -211,16 +212,34 @@ public final class WindowStore implements AutoCloseable {
         while (sweepWindows(logTime)) {}
     }
 
-    /** See {@link KeyCursor#visitKeys}. */
+    /** Visits the keys of the exact sliding totals; see {@link KeyCursor#visitKeys}. */
     public boolean visitKeys(KeyCursor cursor, int maxRecordCount, KeyCursor.KeyVisitor visitor) {
         requireOpen();
-        return cursor.visitKeys(this, listKeyTables(), maxRecordCount, visitor);
+        return cursor.visitKeys(this, streamTotalsKeyTables().toList(), maxRecordCount, visitor);
+    }
+
+    /** Like {@link #visitKeys}, for a table whose keys this store has hashed. */
+    public boolean visitTableKeys(
+            AggregateTable table, KeyCursor cursor, int maxRecordCount, KeyCursor.KeyVisitor visitor) {
+        requireOpen();
+        return cursor.visitKeys(this, List.of(table.trees.getKeys()), maxRecordCount, visitor);
+    }
+
+    /** Returns a checksum of the times and values in a column's window, which does not depend on their order. */
+    public long computeTimeChecksum(int column, long currentLogTime) {
+        return getTable(column).computeTimeChecksum(column, currentLogTime);
+    }
+
+    /**
+     * Moves a column's entries that have left its window to the table that keeps them, and returns that table, or null if
+     * there is none; see {@link #setKeepsExpiredEntries}.
+     */
+    public @Nullable AggregateTable prepareExpiredTable(int column, long currentLogTime) {
+        return getTable(column).prepareExpiredTable(column, currentLogTime);
     }
 
     List<KeyTable> listKeyTables() {
-        return Stream.concat(
-                        Arrays.stream(tables).flatMap(WindowTable::streamTotals).map(SlidingTotals::getKeys),
-                        Arrays.stream(otherTables).map(table -> table.trees.getKeys()))
+        return Stream.concat(streamTotalsKeyTables(), Arrays.stream(otherTables).map(table -> table.trees.getKeys()))
                 .toList();
     }
 
@@ -270,6 +289,18 @@ public final class WindowStore implements AutoCloseable {
         for (AggregateTable table : otherTables) {
             table.close();
         }
+    }
+
+    private Stream<KeyTable> streamTotalsKeyTables() {
+        return Arrays.stream(tables).flatMap(WindowTable::streamTotals).map(SlidingTotals::getKeys);
+    }
+
+    private WindowTable getTable(int column) {
+        requireOpen();
+        return Arrays.stream(tables)
+                .filter(table -> table.hasColumn(column))
+                .findFirst()
+                .orElseThrow();
     }
 
     private boolean sweepWindows(long logTime) {

@@ -27,6 +27,7 @@ final class WindowTable implements AutoCloseable {
     private final TableClock clock;
     private final EntryCodec codec;
     private final long[] buffer;
+    private final long[] times;
     private final Prefetcher prefetcher;
     private final @Nullable SlidingTotals[] totalsByDigit = new SlidingTotals[DIGIT_COUNT];
 
@@ -38,9 +39,10 @@ final class WindowTable implements AutoCloseable {
     private @Nullable ExpiredTotals expiredTotals;
 
     /** {@code firstColumn} is the index of this window's first column among those of its store. */
-    WindowTable(WindowSpec window, int firstColumn, long[] buffer, Prefetcher prefetcher) {
+    WindowTable(WindowSpec window, int firstColumn, long[] buffer, long[] times, Prefetcher prefetcher) {
         this.firstColumn = firstColumn;
         this.buffer = buffer;
+        this.times = times;
         this.prefetcher = prefetcher;
         windowMillis = window.windowMillis();
         columnCount = window.columnCount();
@@ -50,6 +52,34 @@ final class WindowTable implements AutoCloseable {
 
     boolean hasAnyColumn(BitSet columns) {
         return !columns.get(firstColumn, firstColumn + columnCount).isEmpty();
+    }
+
+    boolean hasColumn(int column) {
+        return column >= firstColumn && column < firstColumn + columnCount;
+    }
+
+    /** See {@link WindowStore#computeTimeChecksum}. */
+    long computeTimeChecksum(int column, long logTime) {
+        long cutoff = getCutoff(logTime);
+        long checksum = 0;
+        for (int digitIndex = 0; digitIndex < DIGIT_COUNT; digitIndex++) {
+            SlidingTotals totals = totalsByDigit[digitIndex];
+            if (totals != null && totals.getLatestTime() > cutoff) {
+                TimeChecksums checksums = totals.getTimeChecksums(totals.moveEdge(cutoff, true));
+                checksum += checksums.getChecksum(column - firstColumn) << (digitIndex * codec.getDigitBits());
+            }
+        }
+        return checksum;
+    }
+
+    /** See {@link WindowStore#prepareExpiredTable}. */
+    @Nullable
+    AggregateTable prepareExpiredTable(int column, long logTime) {
+        if (expiredTotals == null) {
+            return null;
+        }
+        while (expireSlice(getCutoff(logTime))) {}
+        return expiredTotals.getTable(column - firstColumn);
     }
 
     TableClock getClock() {
@@ -193,7 +223,7 @@ final class WindowTable implements AutoCloseable {
         }
         SlidingTotals totals = totalsByDigit[digitIndex];
         if (totals == null) {
-            totals = new SlidingTotals(codec, buffer, prefetcher);
+            totals = new SlidingTotals(codec, buffer, times, prefetcher);
             totals.setExpiredTotals(expiredTotals, digitIndex);
             totalsByDigit[digitIndex] = totals;
         }

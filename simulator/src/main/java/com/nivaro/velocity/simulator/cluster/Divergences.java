@@ -3,8 +3,6 @@ package com.nivaro.velocity.simulator.cluster;
 import com.nivaro.velocity.engine.host.ShardObserver;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.format.StateDigest;
-import com.nivaro.velocity.protocol.codec.ByteReader;
-import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -36,24 +34,36 @@ public final class Divergences implements ShardObserver {
 
     /** Adds the window inputs of the replica's checkpoint to its tables again, which changes no record and no input. */
     public void repeatWindowInputs(SimulatedNode node, int partition) {
+        copyWindowInputs(node, partition, partition);
+    }
+
+    /** Like {@link #repeatWindowInputs}, with the checkpoint of {@code sourcePartition} on the same node. */
+    public void copyWindowInputs(SimulatedNode node, int sourcePartition, int partition) {
         PartitionState state = getStateForInjection(node.getId(), partition);
-        node.getDisk().getFiles(partition).store.replayWindowChunks(state::replayWindowChunk);
+        node.getDisk().getFiles(sourcePartition).store.replayWindowChunks(state::replayWindowChunk);
     }
 
     /** Makes the replica's next verification of its window pages fail, as a flipped bit in a total does. */
     public void injectPageDamage(int nodeId, int partition) {
         getStateForInjection(nodeId, partition).getDigest().setWindows(new StateDigest.WindowAccess() {
             @Override
-            public void writeProbes(ByteWriter command) {}
+            public byte[] encodeProbes() {
+                return new byte[0];
+            }
 
             @Override
-            public long hashProbes(ByteReader probes) {
+            public boolean canHashProbes(byte[] batch) {
+                return false;
+            }
+
+            @Override
+            public long hashProbes(int probingNodeId, byte[] batch) {
                 return 0;
             }
 
             @Override
-            public boolean hasHashedAllKeys() {
-                return false;
+            public Set<Integer> getCompletedNodeIds() {
+                return Set.of();
             }
 
             @Override

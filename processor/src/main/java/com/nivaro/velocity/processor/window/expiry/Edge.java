@@ -61,7 +61,7 @@ final class Edge {
     }
 
     /** Passes the entries of {@code run} through {@code cutoff} that fit in {@code buffer}. Returns its new count. */
-    int passEntries(int run, long cutoff, long[] buffer, int count) {
+    int passEntries(int run, long cutoff, long[] buffer, long[] times, int count) {
         long cursor = cursors[run];
         long passedTime = passedTimes[run];
         long word = getLong(cursor);
@@ -69,6 +69,7 @@ final class Edge {
             if (Run.isMarker(word)) {
                 passedTime = Run.decodeTime(word);
             } else {
+                times[count] = passedTime;
                 buffer[count++] = word;
             }
             cursor += Long.BYTES;
@@ -83,11 +84,11 @@ final class Edge {
      * Moves back over the entries after {@code cutoff} that fit in {@code buffer}, and returns their count. It stops at the
      * cursors of {@code limit}, which is nowhere ahead of this edge.
      */
-    int returnEntries(long cutoff, Edge limit, long[] buffer) {
+    int returnEntries(long cutoff, Edge limit, long[] buffer, long[] times) {
         int count = 0;
         for (int run = 0; run < passedTimes.length; run++) {
             if (passedTimes[run] > cutoff) {
-                count = returnRunEntries(run, cutoff, limit, buffer, count);
+                count = returnRunEntries(run, cutoff, limit, buffer, times, count);
                 if (count == buffer.length) {
                     return count;
                 }
@@ -97,12 +98,13 @@ final class Edge {
         return count;
     }
 
-    private int returnRunEntries(int run, long cutoff, Edge limit, long[] buffer, int count) {
+    private int returnRunEntries(int run, long cutoff, Edge limit, long[] buffer, long[] times, int count) {
         long cursor = cursors[run];
         long passedTime = passedTimes[run];
         while (passedTime > cutoff && cursor > limit.cursors[run] && count < buffer.length) {
             cursor -= Long.BYTES;
             if (!Run.isMarker(getLong(cursor))) {
+                times[count] = passedTime;
                 buffer[count++] = getLong(cursor);
                 continue;
             }

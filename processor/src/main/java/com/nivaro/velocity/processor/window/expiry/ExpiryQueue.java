@@ -22,6 +22,7 @@ public final class ExpiryQueue {
     private static final int PREFETCHED_BYTES = 128;
 
     private final SlabAllocator allocator;
+    private final long[] times;
     private final Edge logEdge = new Edge();
     private final Edge readEdge = new Edge();
     private final int[] digitCounts = RunBuilder.createDigitCounts();
@@ -39,7 +40,9 @@ public final class ExpiryQueue {
     private long entryCount;
     private int runWordCount = MIN_RUN_WORD_COUNT;
 
-    public ExpiryQueue(SlabAllocator allocator) {
+    /** Whenever an edge writes entries to a buffer, {@code times} receives their times at the same indexes. */
+    public ExpiryQueue(SlabAllocator allocator, long[] times) {
+        this.times = times;
         this.allocator = allocator;
     }
 
@@ -81,7 +84,7 @@ public final class ExpiryQueue {
         int count = 0;
         while (count < buffer.length && readEdge.getNextTime() <= cutoff) {
             int run = readEdge.getNextRun();
-            count = readEdge.passEntries(run, cutoff, buffer, count);
+            count = readEdge.passEntries(run, cutoff, buffer, times, count);
             prefetcher.queueWord(Math.min(lastWords[run], readEdge.getCursor(run) + PREFETCHED_BYTES / 2));
             prefetcher.queueWord(Math.min(lastWords[run], readEdge.getCursor(run) + PREFETCHED_BYTES));
         }
@@ -90,7 +93,7 @@ public final class ExpiryQueue {
 
     /** Moves the read edge back over the entries after {@code cutoff} that fit in {@code buffer}. Returns their count. */
     public int rewindReadEdge(long cutoff, long[] buffer) {
-        return readEdge.returnEntries(cutoff, logEdge, buffer);
+        return readEdge.returnEntries(cutoff, logEdge, buffer, times);
     }
 
     /**
@@ -101,7 +104,7 @@ public final class ExpiryQueue {
         int count = 0;
         while (count < buffer.length && logEdge.getNextTime() <= cutoff) {
             int run = logEdge.getNextRun();
-            count = logEdge.passEntries(run, cutoff, buffer, count);
+            count = logEdge.passEntries(run, cutoff, buffer, times, count);
             if (logEdge.isRunFinished()) {
                 logEdge.removeRun(run);
                 readEdge.removeRun(run);

@@ -91,12 +91,17 @@ public final class SortedEntries {
     /** Returns the entry after {@code entry}, or {@link #NONE}. */
     public long findNext(long entry) {
         copySortKey(entry, searchKey);
-        for (int index = sortLongs - 1; index >= 0; index--) {
-            if (++searchKey[index] != Long.MIN_VALUE) {
-                return findCeiling(searchKey);
+        return tryIncrementSortKey(searchKey) ? findCeiling(searchKey) : NONE;
+    }
+
+    /** Replaces {@code key} with the next higher one, and returns false if there is none. */
+    public static boolean tryIncrementSortKey(long[] key) {
+        for (int index = key.length - 1; index >= 0; index--) {
+            if (++key[index] != Long.MIN_VALUE) {
+                return true;
             }
         }
-        return NONE;
+        return false;
     }
 
     public void copySortKey(long entry, long[] key) {
