@@ -136,8 +136,9 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
         if (event.offset() > lastOffset) {
             return false;
         }
-        if (takesExpiredEvents && eventsByKey.containsKey(ByteBuffer.wrap(key))) {
-            // Both events with this key count, so the later one is left to the next batch.
+        SelectedEvent earlier = eventsByKey.get(ByteBuffer.wrap(key));
+        if (earlier != null && earlier.firstVersion != null) {
+            // The earlier event with this key counts too, so the later one is left to the next batch.
             end = ScanPosition.afterOffset(event.offset() - 1);
             return false;
         }

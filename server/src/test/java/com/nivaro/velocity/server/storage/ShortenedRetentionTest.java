@@ -128,6 +128,31 @@ final class ShortenedRetentionTest {
         assertThat(command.toByteArray()).isEqualTo(emptyCommand.toByteArray());
     }
 
+    /** Without their ids, the redacted events of one card have the same record key. */
+    @Test
+    void backfillsPastTheRedactedEventsOfOneCardInOneBatch() throws IOException {
+        String filter = "event.amount > 100";
+        openStore(Schema.parse(TEMPLATE.formatted("24h", filter), "s.yaml"));
+        appendEvents("old-");
+        writeCheckpoint();
+        now += HOUR / 2;
+        String shortenedText = TEMPLATE.formatted("10m", filter);
+        applySchema(shortenedText);
+        writeCheckpoint();
+        applySchema(
+                shortenedText.replace("selected:", "added: {function: count, window: lifetime}\n        selected:"));
+        writeCheckpoint();
+        assertThat(scanEvents()).hasSize(EVENT_COUNT);
+
+        BackfillBatch batch = Objects.requireNonNull(state.findBackfillBatch());
+        stored.store().scanRecords(batch);
+        byte[][] values =
+                stored.store().readRecords(List.of(batch.getRecordKeys())).toArray(byte[][]::new);
+        applyCommand(entry -> batch.writeCommand(values, now, entry));
+
+        assertThat(state.findBackfillBatch()).isNull();
+    }
+
     private void openStore(Schema schema) throws IOException {
         storage = new CheckpointStorage(directory, CheckpointOptions.createUnpaced(1));
         stored = new StoredPartition(0, 1, schema, storage.openPartition(0));
