@@ -160,7 +160,7 @@ public final class TestReplica implements AutoCloseable {
         advanceCheckpoint();
     }
 
-    void applySchema(Schema next, long time) {
+    public void applySchema(Schema next, long time) {
         ByteWriter entry = beginEntry(time);
         state.writeSchemaCommand(next, entry);
         applyEntry(entry, null);
@@ -173,7 +173,7 @@ public final class TestReplica implements AutoCloseable {
     }
 
     /** Runs all remaining steps of a backfill. */
-    void completeBackfill(long time) {
+    public void completeBackfill(long time) {
         takeCheckpoint();
         for (BackfillBatch batch = state.findBackfillBatch(); batch != null; batch = state.findBackfillBatch()) {
             scanRecords(batch);

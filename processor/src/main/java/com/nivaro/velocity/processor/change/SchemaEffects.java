@@ -228,27 +228,32 @@ public final class SchemaEffects {
 
     /** Reports have the present names, and {@code aggregate} can share their columns under another. */
     private boolean hasIncompleteColumn(KeyDefinition key, AggregateDefinition aggregate) {
-        List<AggregateDefinition> present = Stream.of(before.getStreams(), before.getDeclaredStreams())
-                .flatMap(streams -> streams.get(key.streamId()).keys().stream())
-                .filter(other -> other.index() == key.index())
-                .flatMap(other -> other.aggregates().stream())
+        StreamDefinition served = before.getStreams().get(key.streamId());
+        List<SchemaProgress.IncompleteAggregate> servedReports = streamReports(key.streamId())
+                .flatMap(report -> report.incompleteAggregates().stream())
                 .toList();
-        return Column.listColumns(aggregate).stream()
-                .anyMatch(column -> present.stream()
-                        .filter(existing -> Column.listColumns(existing).contains(column))
-                        .allMatch(existing -> isReportedIncomplete(key, existing)));
+        List<SchemaProgress.IncompleteAggregate> awaitedReports = partitions.stream()
+                .flatMap(partition -> partition.awaitedAggregates().stream())
+                .filter(awaited -> awaited.streamName().equals(served.name()))
+                .map(SchemaProgress.AwaitedAggregate::aggregate)
+                .toList();
+        return !Stream.concat(
+                        streamCompleteColumns(key, served.keys(), servedReports),
+                        streamCompleteColumns(key, before.listAwaitedKeys(), awaitedReports))
+                .toList()
+                .containsAll(Column.listColumns(aggregate));
     }
 
-    private boolean isReportedIncomplete(KeyDefinition key, AggregateDefinition aggregate) {
-        String streamName = before.getStreams().get(key.streamId()).name();
-        return Stream.concat(
-                        streamReports(key.streamId()).flatMap(report -> report.incompleteAggregates().stream()),
-                        partitions.stream()
-                                .flatMap(partition -> partition.awaitedAggregates().stream())
-                                .filter(awaited -> awaited.streamName().equals(streamName))
-                                .map(SchemaProgress.AwaitedAggregate::aggregate))
-                .anyMatch(report ->
-                        report.keyName().equals(key.name()) && report.name().equals(aggregate.name()));
+    /** {@code reports} names the incomplete aggregates of {@code reportedKeys}. A name can mean another in each version. */
+    private static Stream<Column> streamCompleteColumns(
+            KeyDefinition key, List<KeyDefinition> reportedKeys, List<SchemaProgress.IncompleteAggregate> reports) {
+        return reportedKeys.stream()
+                .filter(other -> other.streamId() == key.streamId() && other.index() == key.index())
+                .flatMap(other -> other.aggregates().stream())
+                .filter(aggregate -> reports.stream()
+                        .noneMatch(report -> report.keyName().equals(key.name())
+                                && report.name().equals(aggregate.name())))
+                .flatMap(aggregate -> Column.listColumns(aggregate).stream());
     }
 
     private Stream<SchemaProgress.Stream> streamReports(int streamId) {

@@ -133,6 +133,38 @@ class SchemaEffectsTest {
                 .hasMessageContainingAll("4 KiB", "2 KiB", "--allow-memory-shortage");
     }
 
+    /** A pending version redefines the complete {@code total}, and adds {@code most}. Its replacement reads one of them. */
+    @ParameterizedTest
+    @CsvSource({"total, false", "most, true"})
+    void distinguishesAServedAggregateFromThoseOfAPendingVersion(String readName, boolean isRefused) {
+        String text = TEMPLATE.formatted("1h");
+        String addedText = text.replace("{spend:", "{total: {function: count, window: lifetime}, spend:");
+        String extendedText =
+                addedText.replace("{total:", "{most: {function: max, field: amount, window: lifetime}, total:");
+        Schema first = Schema.parse(text, "1.yaml");
+        Schema added = first.parseSuccessor(new SchemaSource(addedText, true), "2.yaml");
+        Schema pending = added.parseSuccessor(
+                new SchemaSource(extendedText.replace("function: count", "function: sum, field: amount"), false),
+                "3.yaml");
+        String decision =
+                "    decisions: {check: {target: key, require: [{condition: aggregates.%s < 9, reason: high}]}}"
+                        .formatted(readName);
+        Schema replacement = pending.parseSuccessor(new SchemaSource(extendedText + decision, false), "4.yaml");
+        try (TestReplica replica = new TestReplica(first, 0, 1, 1)) {
+            replica.executeWrite(
+                    FrameType.APPEND, new Requests(first, 0).encodeAppend("e", "c", TIME, Map.of("amount", 1)), TIME);
+            replica.applySchema(added, TIME);
+            replica.completeBackfill(TIME);
+            replica.applySchema(pending, TIME);
+            SchemaProgress progress =
+                    SchemaProgress.read(replica.executeRead(FrameType.READ_SCHEMA_PROGRESS, new byte[0], TIME));
+
+            assertThat(new SchemaEffects(pending, replacement, Set.of(), List.of(progress)).getEffects())
+                    .filteredOn(effect -> effect.risk() == SchemaRisk.INCOMPLETE_AGGREGATES)
+                    .hasSize(isRefused ? 1 : 0);
+        }
+    }
+
     private static SchemaEffects describeEffects(
             String oldWindow, String newWindow, boolean backfills, long ageMinutes) {
         Schema before = Schema.parse(TEMPLATE.formatted(oldWindow), "old.yaml");
