@@ -24,6 +24,6 @@ same incarnation is adopted like one from a link. It uses the request of an empt
 fetches the map from that address, and checks the certificate against it. That gives nobody new authority: the secret already yields a credential that can add nodes.
 A node also refuses `accept-data-loss` for 3 s after it has refused such a link. That covers the time until the links are open, an address that cannot be reached, and a sender that runs 0.2.0 and names none.
 
-**Tests.** `OutdatedMapTest.keepsTheWritesOfALaterMemberThatIsNotConfigured` failed before. `NodeHelloTest` covers a wrong tag and the refusal. On real processes, 40 of 40 charges were kept.
+**Tests.** `OutdatedMapTest.keepsTheWritesOfALaterMemberThatIsNotConfigured` failed before. The same class covers the refusal, and `NodeHelloTest` a wrong tag. On real processes, 40 of 40 charges were kept.
 
 **Cost.** A longer `HELLO`, whose end 0.2.0 ignores. It is sent at every feature level, because the receiver's level is as old as its map. A node that runs with a map which an earlier loss has given up must be stopped before the next `accept-data-loss`.

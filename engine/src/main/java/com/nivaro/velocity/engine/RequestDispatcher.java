@@ -51,6 +51,9 @@ final class RequestDispatcher {
             return;
         }
         try {
+            if (type == FrameType.ACCEPT_DATA_LOSS) {
+                context.host().requireNoUnlistedPeer();
+            }
             if (partition == ClusterLayout.METADATA_PARTITION) {
                 context.host().receiveMetadataRequest(session, type, requestId, request.deadlineNanos(), frame);
                 return;

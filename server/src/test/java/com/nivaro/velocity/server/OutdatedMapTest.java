@@ -1,13 +1,20 @@
 package com.nivaro.velocity.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.frame.Hello;
+import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.config.NodeIdentity;
+import com.nivaro.velocity.server.metadata.ClusterView;
+import com.nivaro.velocity.server.network.peer.NodeHello;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -64,6 +71,44 @@ final class OutdatedMapTest {
                     return client.getStatus().partitions().stream().allMatch(partition -> partition.ownerNodeId() > 0);
                 });
                 assertWritesAreStored(client);
+            }
+        }
+    }
+
+    /** The HELLO is that of release 0.2.0, which has no address from which to fetch the map. */
+    @Test
+    void refusesToAcceptDataLossWhileAnUnlistedMemberConnects() throws IOException {
+        try (InProcessCluster cluster = new InProcessCluster(directory, "")) {
+            cluster.startNode(1);
+            cluster.configureJoiningNode(6);
+            NodeConfig config = cluster.loadConfig(6);
+            NodeHello hello = new NodeHello(
+                    config,
+                    NodeIdentity.fromConfig(config).computeClusterFingerprint(),
+                    new ClusterView(cluster.loadConfig(1).createInitialMetadata(), config));
+            var builder = VelocityClient.builder()
+                    .servers("127.0.0.1:" + cluster.getPort(1))
+                    .timeout(Duration.ofSeconds(1));
+
+            try (VelocityClient client = builder.build()) {
+                InProcessCluster.waitUntil(
+                        "the command is refused",
+                        () -> String.valueOf(catchThrowable(() -> {
+                                    var frame = hello.createFrame(
+                                            new Hello(Hello.Role.PEER, 0),
+                                            1,
+                                            processIds ->
+                                                    processIds.writeLong(1).writeLong(0));
+                                    try (Socket socket = RawConnection.openSocket(cluster.getPort(1), frame)) {
+                                        assertThat(socket.getInputStream().readAllBytes())
+                                                .isNotEmpty();
+                                    }
+                                    client.acceptDataLoss(1);
+                                }))
+                                .contains("nodes [6] are running"));
+
+                InProcessCluster.waitUntil(
+                        "the command succeeds", () -> catchThrowable(() -> client.acceptDataLoss(1)) == null);
             }
         }
     }
