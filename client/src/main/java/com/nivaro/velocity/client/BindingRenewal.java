@@ -1,13 +1,16 @@
 package com.nivaro.velocity.client;
 
 import com.nivaro.velocity.client.internal.call.Call;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.input.IdempotencyKeys;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Repeats the first step of a decision whose binding may have been lost since that step. */
 final class BindingRenewal {
@@ -16,18 +19,32 @@ final class BindingRenewal {
     /** See {@link RequestRouter#renewBinding}. */
     static CompletableFuture<?> renewBinding(Call call, byte[] body, int keyPartition) {
         ByteReader reader = new ByteReader(body);
-        ByteWriter bindingBody =
-                new ByteWriter().writeVarLong(reader.readVarInt()).writeVarLong(reader.readVarInt());
+        int streamId = reader.readVarInt();
+        int decisionId = reader.readVarInt();
         String key = PackedText.read(reader);
-        int bindingPartition = call.cluster()
-                .writePartitionKey(bindingBody, DecisionCalls.IDEMPOTENCY_KEY_LABEL, IdempotencyKeys.removeQuotes(key));
-        bindingBody.writeBytes(reader.readBytes(reader.getRemaining()));
-        // A binding that replaces a lost one can name another primary key of keyPartition, which only a BIND detects.
-        return DecisionCalls.findBinding(call, key, ReadOptions.DEFAULTS)
-                .thenCompose(binding -> !binding.mayFollowLoss()
-                                && binding.keyPartition().equals(Optional.of(keyPartition))
-                        ? CompletableFuture.completedFuture(true)
-                        : call.submitWrite(
-                                FrameType.BIND, bindingPartition, bindingBody, (answer, partition, nodeId) -> true));
+        byte[] remainder = reader.readBytes(reader.getRemaining());
+        Function<String, CompletableFuture<Boolean>> binder = spelling -> {
+            ByteWriter bindingBody = new ByteWriter().writeVarLong(streamId).writeVarLong(decisionId);
+            int bindingPartition =
+                    call.cluster().writePartitionKey(bindingBody, DecisionCalls.IDEMPOTENCY_KEY_LABEL, spelling);
+            bindingBody.writeBytes(remainder);
+            return call.submitWrite(FrameType.BIND, bindingPartition, bindingBody, (answer, partition, nodeId) -> true);
+        };
+        String unquotedKey = IdempotencyKeys.removeQuotes(key);
+        return DecisionCalls.findBinding(call, key, ReadOptions.DEFAULTS).thenCompose(binding -> {
+            if (!binding.keyPartition().equals(Optional.of(keyPartition))) {
+                return binder.apply(unquotedKey);
+            }
+            if (!binding.mayFollowLoss()) {
+                return CompletableFuture.completedFuture(true);
+            }
+            // A binding that replaces a lost one can name another key of keyPartition, which only a BIND detects.
+            return binder.apply(key)
+                    .exceptionallyCompose(failure -> !key.equals(unquotedKey)
+                                    && Futures.unwrapFailure(failure) instanceof VelocityException refusal
+                                    && refusal.getCode() == ErrorCode.IDENTITY_CONFLICT
+                            ? binder.apply(unquotedKey)
+                            : CompletableFuture.failedFuture(failure));
+        });
     }
 }
