@@ -79,6 +79,12 @@ final class DerivedIds {
         if (values[EventFormat.ID_COLUMN] != null) {
             throw EventFormat.createInputError("the row has an id, but --id-from is set");
         }
+        // Rows that share a numbering must expire together, or a later one would take the freed id and count again.
+        if (values[EventFormat.TIME_COLUMN] != null && !identityColumns.get(EventFormat.TIME_COLUMN)) {
+            throw new IllegalArgumentException(
+                    "line %s has a time, so --id-from must include time. That changes the ids, so remove any rows that were imported without it"
+                            .formatted(row.lineNumber));
+        }
         row.texts = texts;
         row.values = values;
         row.fingerprint = computeFingerprint(values, identityColumns);

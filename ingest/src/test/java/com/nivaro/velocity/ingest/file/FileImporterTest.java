@@ -494,6 +494,17 @@ final class FileImporterTest implements FileImporter.Listener {
                 .containsExactly("none", "reverse", "none", "reverse", "authorize");
     }
 
+    /** Once the first row has expired, the second would take its id, and so be stored twice. */
+    @Test
+    void refusesDerivedIdsThatOmitTheTimeOfTheRows() {
+        idColumnNames = List.of("merchant", "amount");
+        Map<String, String> fieldsById = new HashMap<>();
+        String csv = "time,card,merchant,amount\n2026-10-02T11:15:00Z,c,m,999\n2026-11-02T11:15:00Z,c,m,999";
+        assertThatThrownBy(() -> importIntoMap(csv, fieldsById))
+                .hasMessageContaining("line 2 has a time, so --id-from must include time");
+        assertThat(fieldsById).isEmpty();
+    }
+
     @Test
     void reportsTheConflictOfARowThatMatchesWithNoGuard() throws IOException {
         importRefusedRow(
