@@ -98,15 +98,16 @@ final class ConsumerPositions {
             // The ids come first, so that a topic that is replaced afterwards fails the check before a commit.
             topicIds = TopicAdmin.getResult(admin.readTopicIds(partitions));
             Set<TopicPartition> allPartitions = new HashSet<>(partitions);
-            for (String topic : topicIds.keySet()) {
+            for (String topic : consumer.subscription()) {
                 List<PartitionInfo> infos = consumer.partitionsFor(topic, LOOKUP_TIMEOUT);
                 infos.forEach(info -> allPartitions.add(new TopicPartition(topic, info.partition())));
                 partitionCounts.put(topic, infos.size());
             }
-            committed = consumer.committed(allPartitions, LOOKUP_TIMEOUT);
+            committed = addLeaderEpochs(partitions, consumer.committed(allPartitions, LOOKUP_TIMEOUT));
             earliestOffsets = consumer.beginningOffsets(
                     allPartitions.stream()
-                            .filter(partition -> committed.get(partition) == null)
+                            .filter(partition ->
+                                    committed.get(partition) == null && topicIds.containsKey(partition.topic()))
                             .toList(),
                     LOOKUP_TIMEOUT);
         } catch (RetriableException failure) {
@@ -149,7 +150,7 @@ final class ConsumerPositions {
             progress.addPartition(partition, start, topicId, partitionCounts.getOrDefault(partition.topic(), 0));
             seekPartition(partition, start);
         }
-        progress.inheritColumns(partitions, committed.values());
+        progress.inheritColumns(partitions, committed.values(), converter.getFormat());
         for (TopicPartition partition : partitions) {
             TopicStart earlierStart = earlierStarts.get(partition.topic());
             if (earlierStart != null && committed.get(partition) == null) {
@@ -226,6 +227,31 @@ final class ConsumerPositions {
             return null;
         }
         return registered;
+    }
+
+    /** Gives the offsets of {@code partitions} that 0.2.0 or a reset has committed the epoch that reveals a later truncation. */
+    private Map<TopicPartition, OffsetAndMetadata> addLeaderEpochs(
+            Set<TopicPartition> partitions, Map<TopicPartition, OffsetAndMetadata> committed) {
+        List<TopicPartition> partitionsWithoutEpoch = partitions.stream()
+                .filter(partition -> {
+                    OffsetAndMetadata commit = committed.get(partition);
+                    return commit != null
+                            && commit.offset() > 0
+                            && commit.leaderEpoch().isEmpty();
+                })
+                .toList();
+        Map<TopicPartition, OffsetAndMetadata> ends =
+                TopicAdmin.getResult(admin.readHighWatermarks(partitionsWithoutEpoch));
+        Map<TopicPartition, OffsetAndMetadata> result = new HashMap<>(committed);
+        for (TopicPartition partition : partitionsWithoutEpoch) {
+            OffsetAndMetadata commit = Objects.requireNonNull(committed.get(partition));
+            OffsetAndMetadata end = Objects.requireNonNull(ends.get(partition));
+            // An offset beyond the end must stay out of range, so that the whole partition is read again.
+            if (commit.offset() <= end.offset()) {
+                result.put(partition, new OffsetAndMetadata(commit.offset(), end.leaderEpoch(), commit.metadata()));
+            }
+        }
+        return result;
     }
 
     private void scheduleLookup(RuntimeException failure) {

@@ -2,6 +2,7 @@ package com.nivaro.velocity.kafka;
 
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.common.TopicPartition;
@@ -35,7 +36,9 @@ final class EndDetector {
         boolean isAtEnd;
         try {
             if (seekCount != currentSeekCount) {
-                highWatermarks = TopicAdmin.getResult(admin.readHighWatermarks(partitions));
+                highWatermarks = TopicAdmin.getResult(admin.readHighWatermarks(partitions)).entrySet().stream()
+                        .collect(Collectors.toMap(
+                                Map.Entry::getKey, end -> end.getValue().offset()));
                 seekCount = currentSeekCount;
             }
             isAtEnd = partitions.stream()

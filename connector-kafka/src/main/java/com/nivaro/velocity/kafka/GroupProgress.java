@@ -58,8 +58,14 @@ final class GroupProgress {
         }
     }
 
-    /** Gives each of {@code partitions} that is new or was reset the columns in another of the group's {@code commits}. */
-    void inheritColumns(Set<TopicPartition> partitions, Collection<OffsetAndMetadata> commits) {
+    /**
+     * Gives each of {@code partitions} the newest columns in the group's {@code commits}, or those of {@code format} if
+     * offsets are trusted. One that is new or was reset also takes the initial and verified columns from there.
+     */
+    void inheritColumns(Set<TopicPartition> partitions, Collection<OffsetAndMetadata> commits, EventFormat format) {
+        ColumnDigest newest = trustsOffsets
+                ? ColumnDigest.fromColumns(format.getStreamName(), format.getColumnNames(), format.getSchemaVersion())
+                : mergeColumns(commits, format);
         ColumnDigest groupColumns = commits.stream()
                 .filter(Objects::nonNull)
                 .map(commit -> ResumePoints.parse(commit, "").findColumns())
@@ -69,8 +75,10 @@ final class GroupProgress {
                 .orElse(null);
         for (TopicPartition partition : partitions) {
             ResumePoints points = Objects.requireNonNull(pointsByPartition.get(partition));
-            if (groupColumns != null && !ColumnDigest.isKnown(points.findColumns())) {
-                points.setColumns(groupColumns);
+            ColumnDigest stored = points.findColumns();
+            if (groupColumns != null) {
+                points.setColumns(newest.inheritHistory(
+                        stored != null && ColumnDigest.isKnown(stored) ? stored : groupColumns, !trustsOffsets));
             }
         }
     }
@@ -92,7 +100,8 @@ final class GroupProgress {
                 .map(ResumePoints::findColumns)
                 .filter(Objects::nonNull)
                 .filter(columns -> columns.streamChecksum() == current.streamChecksum())
-                .sorted(Comparator.comparingLong(ColumnDigest::schemaVersion))
+                .sorted(Comparator.comparingInt(ColumnDigest::columnCount)
+                        .thenComparingLong(ColumnDigest::schemaVersion))
                 .reduce((earlier, later) -> later.inheritHistory(earlier, true))
                 .orElse(points.stream().anyMatch(ResumePoints::isEmpty) ? ColumnDigest.UNKNOWN : current)
                 .withVerifiedColumns(BigInteger.ZERO);

@@ -11,6 +11,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
@@ -23,8 +24,11 @@ interface TopicAdmin {
     /** Returns the ids by topic name. A topic that is deleted and created again has another id. */
     CompletableFuture<Map<String, String>> readTopicIds(Collection<TopicPartition> partitions);
 
-    /** Returns end offsets that include open transactions, unlike those of a {@code read_committed} consumer. */
-    CompletableFuture<Map<TopicPartition, Long>> readHighWatermarks(Collection<TopicPartition> partitions);
+    /**
+     * Returns end offsets that include open transactions, unlike those of a {@code read_committed} consumer, each with
+     * the current leader epoch.
+     */
+    CompletableFuture<Map<TopicPartition, OffsetAndMetadata>> readHighWatermarks(Collection<TopicPartition> partitions);
 
     /** Waits for {@code answer}, and throws Kafka's own exception. */
     static <T> T getResult(CompletableFuture<T> answer) {
@@ -48,7 +52,8 @@ interface TopicAdmin {
         }
 
         @Override
-        public CompletableFuture<Map<TopicPartition, Long>> readHighWatermarks(Collection<TopicPartition> partitions) {
+        public CompletableFuture<Map<TopicPartition, OffsetAndMetadata>> readHighWatermarks(
+                Collection<TopicPartition> partitions) {
             Map<TopicPartition, OffsetSpec> specs = new HashMap<>();
             partitions.forEach(partition -> specs.put(partition, OffsetSpec.latest()));
             ListOffsetsOptions options =
@@ -56,7 +61,11 @@ interface TopicAdmin {
             return toFuture(admin.listOffsets(specs, options).all())
                     .thenApply(offsets -> offsets.entrySet().stream()
                             .collect(Collectors.toMap(
-                                    Map.Entry::getKey, entry -> entry.getValue().offset())));
+                                    Map.Entry::getKey,
+                                    entry -> new OffsetAndMetadata(
+                                            entry.getValue().offset(),
+                                            entry.getValue().leaderEpoch(),
+                                            ""))));
         }
 
         private static <T> CompletableFuture<T> toFuture(KafkaFuture<T> future) {

@@ -30,7 +30,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.GroupSubscription;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -40,6 +44,7 @@ import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.MockProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
@@ -123,9 +128,10 @@ final class ConsumerLoopTest {
                     }
 
                     @Override
-                    public CompletableFuture<Map<TopicPartition, Long>> readHighWatermarks(
+                    public CompletableFuture<Map<TopicPartition, OffsetAndMetadata>> readHighWatermarks(
                             Collection<TopicPartition> partitions) {
-                        return CompletableFuture.completedFuture(Map.of(PARTITION, highWatermark));
+                        return CompletableFuture.completedFuture(
+                                Map.of(PARTITION, new OffsetAndMetadata(highWatermark, Optional.of(LEADER_EPOCH), "")));
                     }
                 },
                 new DeadLetterWriter(producer, "dead"),
@@ -273,6 +279,34 @@ final class ConsumerLoopTest {
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"charges", "refunds"})
+    void detectsALostFieldThatOnlyAnotherConsumerOfTheGroupHasRead(String otherTopic) {
+        commitRecord();
+        OffsetAndMetadata withoutField = commits.get(PARTITION);
+        loseRecordWithAddedField();
+        commits.put(new TopicPartition(otherTopic, 1), commits.put(PARTITION, withoutField));
+        loop.prepareClose();
+        consumer.rebalance(List.of());
+        schema = CompletableFuture.completedFuture(RecordMappingTest.createSchema(1));
+        loop = createLoop(false);
+        consumer.updatePartitions(
+                otherTopic, List.of(new PartitionInfo(otherTopic, 1, null, new Node[0], new Node[0])));
+        consumer.subscribe(List.of(PARTITION.topic(), otherTopic), loop);
+        reassignPartition();
+        assertThatThrownBy(() -> pollRecord(WITH_FEE.formatted(7))).hasMessageContaining("schema apply");
+    }
+
+    /** Otherwise an idle consumer's commit would keep stopping the others. */
+    @Test
+    void dropsALostFieldAlsoIfTheRunThatTrustsOffsetsReadsNoRecord() {
+        loseRecordWithAddedField();
+        restartConnector(true, "");
+        restartConnector(false, "");
+        commitRecord();
+        assertThat(committedOffsets).containsEntry(PARTITION, 1L);
+    }
+
     @Test
     void keepsRefusingALostFieldAfterTheTopicIsReplaced() {
         loseRecordWithAddedField();
@@ -393,6 +427,18 @@ final class ConsumerLoopTest {
         assertThat(commits.get(PARTITION).leaderEpoch()).contains(LEADER_EPOCH);
         reassignPartition();
         assertThat(seeks.getLast().leaderEpoch()).contains(LEADER_EPOCH);
+    }
+
+    /** Beyond the end, the current epoch would make the consumer resume at the end, and skip the new records. */
+    @ParameterizedTest
+    @CsvSource({"'', 7, true", "velocity1 7:start, 7, true", "velocity1 7:start, 6, false"})
+    void addsTheCurrentLeaderEpochToAnOffsetWithoutOne(String metadata, long endOffset, boolean expectsEpoch) {
+        commits.put(PARTITION, new OffsetAndMetadata(7, metadata));
+        highWatermark = endOffset;
+        loop.pollRecords();
+        assertThat(commits.get(PARTITION).leaderEpoch())
+                .isEqualTo(expectsEpoch ? Optional.of(LEADER_EPOCH) : Optional.empty())
+                .isEqualTo(seeks.getLast().leaderEpoch());
     }
 
     @Test
@@ -923,6 +969,37 @@ final class ConsumerLoopTest {
                         .createConsumerConfig())
                 .containsEntry("auto.offset.reset", "none")
                 .containsEntry("max.poll.records", ConnectorOptions.MAX_POLL_RECORD_COUNT);
+    }
+
+    @Test
+    void assignsAReplacedTopicWithFewerPartitionsCooperatively() {
+        String property = "partition.assignment.strategy";
+        Object className = createOptions(Map.of(property, CooperativeStickyAssignor.class.getName()))
+                .createConsumerConfig()
+                .get(property);
+        Map<String, Subscription> subscriptions = new HashMap<>();
+        for (List<Integer> owned : List.of(List.of(0, 1, 4), List.of(2, 3, 5))) {
+            subscriptions.put(
+                    owned.toString(),
+                    new Subscription(
+                            List.of(PARTITION.topic()),
+                            null,
+                            owned.stream()
+                                    .map(index -> new TopicPartition(PARTITION.topic(), index))
+                                    .toList(),
+                            1,
+                            Optional.empty()));
+        }
+        setPartitionCount(2);
+        Cluster brokers = new Cluster("id", List.of(), consumer.partitionsFor(PARTITION.topic()), Set.of(), Set.of());
+        // Partition 1 moves, so the next rebalance assigns it.
+        assertThat(ConsumerPartitionAssignor.getAssignorInstances(List.of(className.toString()), Map.of())
+                        .getFirst()
+                        .assign(brokers, new GroupSubscription(subscriptions))
+                        .groupAssignment()
+                        .values())
+                .flatMap(assignment -> assignment.partitions())
+                .containsExactly(PARTITION);
     }
 
     private static ConnectorOptions createOptions(Map<String, String> settings) {

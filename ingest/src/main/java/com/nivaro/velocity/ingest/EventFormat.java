@@ -100,6 +100,10 @@ public final class EventFormat {
                 : new EventFormat(newSchema, stream.name(), valueFormat, decision, rejectsLateEvents);
     }
 
+    public long getSchemaVersion() {
+        return schema.version();
+    }
+
     public String describeSchema() {
         return "schema version %s has the columns %s".formatted(schema.version(), columnNames);
     }
