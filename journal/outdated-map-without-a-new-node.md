@@ -27,3 +27,15 @@ A node also refuses `accept-data-loss` for 3 s after it has refused such a link.
 **Tests.** `OutdatedMapTest.keepsTheWritesOfALaterMemberThatIsNotConfigured` failed before. The same class covers the refusal, and `NodeHelloTest` a wrong tag. On real processes, 40 of 40 charges were kept.
 
 **Cost.** A longer `HELLO`, whose end 0.2.0 ignores. It is sent at every feature level, because the receiver's level is as old as its map. A node that runs with a map which an earlier loss has given up must be stopped before the next `accept-data-loss`.
+
+## A member that has changed its address
+
+**Found** by an independent test of that fix.
+
+**Symptom.** Node 3 changes its host after the copies were made. With TLS, nodes 1 and 2 refused its certificate and took it for silent, and 20 of 20 refunds were approved again. Without TLS they waited for it forever.
+
+**Fix.** A member whose `HELLO` proves another address than the map's is treated like an unlisted one. A member whose certificate names the wrong host also counts as running.
+
+**Test.** `NodeHelloTest.recordsAMemberOnlyIfItProvesAnotherAddress` failed before.
+
+**Cost.** If nodes know a member under different addresses, as behind a proxy, each of its connections causes fetches of the map, and delays the command, for 3 s.

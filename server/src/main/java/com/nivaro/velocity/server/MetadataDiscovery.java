@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Fetches newer metadata from the configured or connecting nodes that the map has never listed. There are no links to
+ * Fetches newer metadata from the configured or connecting nodes whose addresses the map lacks. There are no links to
  * them, although they can be the only current members that run. See {@code journal/outdated-map-without-a-new-node.md}.
  */
 final class MetadataDiscovery implements AutoCloseable {
@@ -48,10 +48,10 @@ final class MetadataDiscovery implements AutoCloseable {
     private void fetchNewerStates() {
         MetadataState current = context.view().getState();
         List<NodeAddress> unknownNodes = Stream.concat(
-                        context.config().layout().getNodes().stream(),
+                        context.config().layout().getNodes().stream()
+                                .filter(node -> current.layout().findNode(node.id()) == null
+                                        && !current.removedNodeIds().contains(node.id())),
                         context.hello().getUnlistedPeers().listAddresses().stream())
-                .filter(node -> current.layout().findNode(node.id()) == null
-                        && !current.removedNodeIds().contains(node.id()))
                 .toList();
         NodeCalls.callNodes(unknownNodes, calls::fetchState).values().stream()
                 .filter(answer -> !answer.isCompletedExceptionally())

@@ -47,6 +47,10 @@ public final class IncomingConnection {
     /** Returns the id of the sender, or throws {@link VelocityException} unless it is a node of this cluster. */
     public int authenticateNode(Hello hello, ByteReader rest) {
         int nodeId = context.hello().verifySender(hello.role(), rest);
+        if (hello.role() == Hello.Role.PEER) {
+            // A peer whose certificate is refused is running too, and accepted data loss must not give it up.
+            context.peerMonitor().getDetector(nodeId).recordBytes();
+        }
         if (context.tls() != null) {
             NodeTls.requireNodeCertificate(channel, context.view().getKnownNode(nodeId));
         }

@@ -147,6 +147,11 @@ public final class NodeHello {
             requireSupport(senderId, senderRange, view.getState().featureLevels());
             requireSupport(config.nodeId(), config.environment().supportedLevels(), senderLevels);
         }
+        if (role == Hello.Role.PEER && frame.hasRemaining()) {
+            ByteReader trailer = new ByteReader(frame.getArray(), frame.getOffset(), frame.getRemaining());
+            PeerProcesses.skipProcessIds(trailer);
+            unlistedPeers.compareAddress(view.getKnownNode(senderId), trailer);
+        }
         return senderId;
     }
 

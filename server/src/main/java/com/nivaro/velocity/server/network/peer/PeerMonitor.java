@@ -65,7 +65,6 @@ public final class PeerMonitor {
     public void admitConnection(int nodeId, ByteReader hello, Channel channel) {
         try {
             processes.admitConnection(nodeId, hello, channel);
-            getDetector(nodeId).recordBytes();
         } catch (VelocityException refusal) {
             refusals.recordRefusal(SecurityProblems.DUPLICATE_NODE_ID, nodeId);
             throw refusal;

@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The nodes of this incarnation whose links were refused because the map does not list them, so that it may be outdated.
+ * The connecting nodes of this incarnation whose id or address the map does not list, so that it may be outdated.
  * A peer's HELLO ends with its address and a tag, which only a holder of the cluster secret can compute. Such a holder
  * can also add nodes. See {@code journal/outdated-map-without-a-new-node.md}. Thread-safe.
  */
@@ -55,19 +55,36 @@ public final class UnlistedPeers {
         if (!refusalsByNodeId.isEmpty()) {
             throw new VelocityException(
                     ErrorCode.NO_QUORUM,
-                    ("nodes %s are running and may have acknowledged writes, but the cluster map of node %s lacks them;"
+                    ("nodes %s are running and may have acknowledged writes, but the cluster map of node %s lacks their addresses;"
                                     + " if this persists, list them in its nodes, or stop them to give up their writes")
                             .formatted(refusalsByNodeId.keySet(), config.nodeId()));
         }
     }
 
     /** {@code hello} is at what {@link #writeOwnAddress} has written, or at its end. */
-    synchronized void recordRefusal(int nodeId, ByteReader hello) {
-        NodeAddress address =
-                hello.hasRemaining() ? new NodeAddress(nodeId, "", hello.readString(), hello.readVarInt()) : null;
-        boolean isAuthentic = address != null && hello.readLong() == computeTag(address);
+    void recordRefusal(int nodeId, ByteReader hello) {
+        addPeer(nodeId, readProvenAddress(nodeId, hello));
+    }
+
+    /** As {@link #recordRefusal}, if {@code hello} proves another address than that of {@code member}. */
+    void compareAddress(NodeAddress member, ByteReader hello) {
+        NodeAddress address = readProvenAddress(member.id(), hello);
+        if (address != null && !(address.host().equals(member.host()) && address.port() == member.port())) {
+            addPeer(member.id(), address);
+        }
+    }
+
+    private @Nullable NodeAddress readProvenAddress(int nodeId, ByteReader hello) {
+        if (!hello.hasRemaining()) {
+            return null;
+        }
+        NodeAddress address = new NodeAddress(nodeId, "", hello.readString(), hello.readVarInt());
+        return hello.readLong() == computeTag(address) ? address : null;
+    }
+
+    private synchronized void addPeer(int nodeId, @Nullable NodeAddress address) {
         removeExpiredRefusals();
-        refusalsByNodeId.put(nodeId, new Refusal(isAuthentic ? address : null, MonotonicClock.nanoTime()));
+        refusalsByNodeId.put(nodeId, new Refusal(address, MonotonicClock.nanoTime()));
     }
 
     private void removeExpiredRefusals() {

@@ -13,6 +13,7 @@ import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.metadata.ClusterView;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
@@ -58,6 +59,29 @@ final class NodeHelloTest {
                     .hasMessageContaining("is not in the cluster");
             assertThat(receiver.getUnlistedPeers().listAddresses()).hasSize(expectedAddressCount);
             assertThatThrownBy(receiver.getUnlistedPeers()::requireNone).hasMessageContaining("nodes [4] are running");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"127.0.0.1,0", "127.0.0.2,1"})
+    void recordsAMemberOnlyIfItProvesAnotherAddress(String host, int expectedAddressCount, @TempDir Path directory)
+            throws IOException {
+        try (InProcessCluster cluster = new InProcessCluster(directory, "")) {
+            MetadataState state = cluster.loadConfig(1).createInitialMetadata();
+            Path configFile = cluster.getConfigFile(3);
+            Files.writeString(configFile, Files.readString(configFile).replace("127.0.0.1", host));
+            NodeHello receiver = createHello(cluster, 1, state);
+            NodeHello sender = createHello(cluster, 3, state);
+
+            assertThat(verifySender(
+                            sender,
+                            receiver,
+                            hello -> sender.getUnlistedPeers()
+                                    .writeOwnAddress(hello.writeLong(1).writeLong(0))))
+                    .isEqualTo(3);
+            assertThat(receiver.getUnlistedPeers().listAddresses())
+                    .hasSize(expectedAddressCount)
+                    .allMatch(node -> node.host().equals(host));
         }
     }
 
