@@ -10,6 +10,9 @@
 
 **Test.** `ConsumerLoopTest.addsTheCurrentLeaderEpochToAnOffsetWithoutOne` failed before.
 
-**Cost.** That assignment waits for the partition's leader. A truncation between the last commit of 0.2.0 and the first start of its successor is still missed if the partition has grown past the offset again: that commit is the same as one after the truncation.
+**Cost.** That assignment waits for the partition's leader.
+
+**Open.** A truncation between the last commit of 0.2.0 and the first start of its successor is still missed if the partition has grown past the offset again: that commit is the same as one after the truncation.
+Only reading every topic again at the upgrade would cover it. That was not built, because it repeats all dead letters and adds one for each expired event. `detectsATruncationBeforeItsFirstStartAtAnOffsetOfTheEarlierFormat` is expected to fail.
 
 **Elsewhere.** A group's start and a rewind to the earliest offset have no epoch either, but no record below them can be replaced.

@@ -441,6 +441,21 @@ final class ConsumerLoopTest {
                 .isEqualTo(seeks.getLast().leaderEpoch());
     }
 
+    /** The partition was truncated at offset 2 and has grown again. A commit after that would be the same. */
+    @Test
+    @ExpectedToFail(message = "the position after the truncation")
+    void detectsATruncationBeforeItsFirstStartAtAnOffsetOfTheEarlierFormat() {
+        commits.put(
+                PARTITION,
+                new OffsetAndMetadata(
+                        7, "velocity1 0:start 7:" + history.markHistory().getMark()));
+        highWatermark = 9;
+        loop.pollRecords();
+        assertThat(consumer.position(PARTITION))
+                .as("the position after the truncation")
+                .isLessThanOrEqualTo(2);
+    }
+
     @Test
     void readsAReplacedTopicFromItsStartAlthoughThePositionIsInRange() {
         commitRecord();
