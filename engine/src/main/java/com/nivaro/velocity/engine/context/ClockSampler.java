@@ -35,6 +35,9 @@ public final class ClockSampler {
     /** By node id: when the latest request that it has answered was sent. */
     private final Map<Integer, Long> answeredRequestNanos = new HashMap<>();
 
+    /** By node id: the wall clock in its latest reply. */
+    private final Map<Integer, Long> repliedWallMillis = new HashMap<>();
+
     private long requestNumber;
     private long nextRequestNanos;
     private long requestWallMillis;
@@ -148,8 +151,13 @@ public final class ClockSampler {
         long peerWallMillis = request.readLong();
         boolean hasGained = suspensionDetector.detectGain(fromNodeId, peerWallMillis, nowNanos);
         boolean hasLostTime = detectLostTime(fromNodeId, peerWallMillis, nowNanos);
+        // The zone's sample may be that of another node, so a clock that is merely fast must not discard it.
+        boolean isReplyOutdated = Math.abs(peerWallMillis - repliedWallMillis.getOrDefault(fromNodeId, 0L))
+                > ClusterClock.MAX_SAMPLE_AGE_MILLIS;
         // Stopped local clocks make no request due, so the peer's requests do.
-        if (clock.discardOutdatedSample(layoutHolder.getLayout().getZoneIndex(fromNodeId), peerWallMillis)
+        if ((isReplyOutdated
+                        && clock.discardOutdatedSample(
+                                layoutHolder.getLayout().getZoneIndex(fromNodeId), peerWallMillis))
                 || hasGained
                 || hasLostTime) {
             nextRequestNanos = Math.min(nextRequestNanos, nowNanos);
@@ -170,6 +178,7 @@ public final class ClockSampler {
         Reading request = new Reading(reply.readLong(), reply.readLong());
         Reading arrival = new Reading(host.getWallMillis(), host.getMonotonicNanos());
         answeredRequestNanos.merge(fromNodeId, request.nanos(), Math::max);
+        repliedWallMillis.put(fromNodeId, peerWallMillis);
         WallClockStep.Report step = WallClockStep.Report.read(reply);
         clock.addSample(zoneIndex, new Sample(number, request, arrival, peerWallMillis, observesJump, step));
         suspensionDetector.addUpperBound(fromNodeId, peerWallMillis, request.nanos());
