@@ -39,3 +39,5 @@ A node also refuses `accept-data-loss` for 3 s after it has refused such a link.
 **Test.** `NodeHelloTest.recordsAMemberOnlyIfItProvesAnotherAddress` failed before.
 
 **Cost.** If nodes know a member under different addresses, as behind a proxy, each of its connections causes fetches of the map, and delays the command, for 3 s.
+
+**Elsewhere.** With TLS, a node that was down while all its peers changed their hosts never rejoined. The same fix ends that, as the test's script shows on real processes.
