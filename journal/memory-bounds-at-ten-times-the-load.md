@@ -10,3 +10,7 @@ Each case that had ended a node with `OutOfMemoryError` ran again on three real 
 | A restart after failed checkpoints | 589 MiB, 12 partitions, one caller | 5,890 MiB, 120 partitions, ten callers | The node listened after 8 s, and did not exit. The run does not check that it catches up |
 
 The Kafka connector's large records were not run at this load.
+
+The 429s are the [documented limit](../docs/http-api.md): each response has 150 MB, and a node holds at most 256 MiB of them.
+
+A later run sent 10,000 concurrent reads of a 1 MB answer from one Java client, twice, to nodes with 1 GiB of heap. No owner changed and no node exited; 6,036 and 9,600 reads were answered within their 20 s.

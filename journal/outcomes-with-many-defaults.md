@@ -8,3 +8,4 @@
 - **Elsewhere.** A plain append stores no defaults, and its deltas are part of its weight.
 - **Cost.** Two checks per decision. No log entry changes.
 - **Run.** On real nodes with a budget of 1 GiB, 4,000 guarded appends with 3,000 defaults of 250 bytes reached a sampled peak of 1,865 MiB before, and 1,330 MiB after. The 6 GB were not reproduced.
+  With 24 partitions and nine callers for 50 s, the peak was 1,397 MiB; no node exited, and the cluster was healthy afterwards. [The budget](../docs/operations.md#the-memory-budget) is where refusals begin: admitted writes may use an eighth more, and committed ones are still applied.

@@ -3,6 +3,7 @@ package com.nivaro.velocity.engine;
 import com.nivaro.velocity.engine.checkpoint.ReplicaState;
 import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.engine.context.TrackedStorage;
+import com.nivaro.velocity.engine.delta.CommandLog;
 import com.nivaro.velocity.engine.delta.ReplicaDeltas;
 import com.nivaro.velocity.engine.delta.ShardDeltas;
 import com.nivaro.velocity.engine.delta.SuspectDeltaReceiver;
@@ -19,6 +20,7 @@ import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import com.nivaro.velocity.raft.RaftReplica;
 import com.nivaro.velocity.raft.quorum.Membership;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ObjLongConsumer;
 
 /** One partition on one node: joins its replication, state, writes, reads and deltas, and polls them in order. */
 final class Replica extends ShardRaftHost implements ReplicaState.Listener, AutoCloseable {
@@ -32,6 +34,7 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
     private final ReplicaDeltas deltas;
     private final SuspectDeltaReceiver suspectDeltaReceiver;
     private final ReplicaWrites writes;
+    private final ObjLongConsumer<CommandLog> digestListener;
 
     private ReadQueue reads;
     private long nextSweepNanos;
@@ -55,6 +58,7 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
         writes = new ReplicaWrites(context, partition, raft, replicaState);
         deltas = new ReplicaDeltas(
                 context, shardDeltas, partition, raft, replicaState, writes::isLogAvailable, nowNanos);
+        digestListener = deltas::proposeReflectedOffsets;
         suspectDeltaReceiver = new SuspectDeltaReceiver(context, partition, raft);
         reads = createReadQueue(nowNanos);
         String quarantineReason = replicaState.getQuarantineReason();
@@ -100,7 +104,7 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
     long poll(long nowNanos) {
         deltas.proposeCommands(writes.findCommandLog(), nowNanos);
         suspectDeltaReceiver.poll(writes.findCommandLog(), nowNanos);
-        long deadline = writes.proposeCommands(nowNanos);
+        long deadline = writes.proposeCommands(digestListener, nowNanos);
         deadline = Math.min(deadline, raft.poll(nowNanos));
         deadline = Math.min(deadline, writes.poll(nowNanos));
         deadline = Math.min(deadline, reads.poll(nowNanos));

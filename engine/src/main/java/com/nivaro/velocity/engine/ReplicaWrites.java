@@ -15,6 +15,7 @@ import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.raft.RaftReplica;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,8 +87,8 @@ final class ReplicaWrites {
     }
 
     /** Turns input into log entries, before replication is polled. Returns the next deadline. */
-    long proposeCommands(long nowNanos) {
-        long deadline = owner == null ? Instants.NO_DEADLINE : owner.proposeCommands(nowNanos);
+    long proposeCommands(ObjLongConsumer<CommandLog> digestListener, long nowNanos) {
+        long deadline = owner == null ? Instants.NO_DEADLINE : owner.proposeCommands(digestListener, nowNanos);
         forwardedWriteReceiver.sendReplies();
         return deadline;
     }

@@ -90,7 +90,9 @@ public final class BackupEntries {
             CommandType type = CommandType.read(entry);
             int length = entry.readVarInt();
             int start = entry.skipBytes(length);
-            if (type == CommandType.ACTIVATE_RULES || completedStep.compareTo(getEndStep(type)) < 0) {
+            if (type == CommandType.ACTIVATE_RULES
+                    || type == CommandType.REFLECTED_OFFSETS
+                    || completedStep.compareTo(getEndStep(type)) < 0) {
                 type.writeCommand(entry.getArray(), start, length, filtered);
             } else {
                 CommandType.OMITTED.writeCommand(entry.getArray(), start, 0, filtered);

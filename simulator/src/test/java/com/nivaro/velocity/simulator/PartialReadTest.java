@@ -4,7 +4,6 @@ import static com.nivaro.velocity.simulator.DeltaSubscriptionTest.createScenario
 import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.simulator.cluster.ClusterSettings;
@@ -131,7 +130,6 @@ class PartialReadTest {
 
     /** See {@code journal/partial-read-after-a-restart.md}. */
     @Test
-    @ExpectedToFail(message = "the partial read after the restart")
     void acceptsAReflectedTokenOfTheMissingSourceAfterARestart() {
         scenario.append(scenario.createCharge(5));
         // This write has no delta for partition 1.
@@ -153,6 +151,34 @@ class PartialReadTest {
         assertThat(readPartially(0, List.of(token)))
                 .as("the partial read after the restart")
                 .isInstanceOf(Aggregates.class);
+    }
+
+    /** The destination stops first, so it never sees the source fail. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptsOnlyTheReflectedTokenAfterAnOutageOfBothPartitions(boolean takesCheckpoint) {
+        List<SimulatedNode> destinationNodes = scenario.cluster.getNodes().subList(0, 3);
+        scenario.append(scenario.createCharge(5));
+        Position reflectedToken = scenario.append(
+                        scenario.simulation.workload.createCharge(scenario.findKey(0), scenario.findKey(2), 7))
+                .position();
+        // This is more than the interval between digest commands.
+        scenario.runForMillis(6_000);
+        if (takesCheckpoint) {
+            destinationNodes.forEach(SimulatedNode::requestCheckpoints);
+            scenario.runForMillis(500);
+        }
+        destinationNodes.forEach(SimulatedNode::kill);
+        Position missingToken = scenario.append(scenario.createCharge(9)).position();
+        sourceNodes.forEach(SimulatedNode::kill);
+        destinationNodes.forEach(SimulatedNode::start);
+        scenario.runForMillis(2_000);
+
+        assertThat(readPartially(0, List.of(reflectedToken)))
+                .isInstanceOfSatisfying(
+                        Aggregates.class, answer -> assertThat(answer.values()).endsWith(1L, 5L));
+        assertThat(((Refusal) readPartially(0, List.of(missingToken))).code())
+                .isEqualTo(ErrorCode.POSITION_NOT_REACHED);
     }
 
     @Test

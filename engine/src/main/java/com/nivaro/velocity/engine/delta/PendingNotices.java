@@ -9,6 +9,8 @@ import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The deltas that were announced to one replica and that it has not applied. A source's proof holds here once none is
@@ -86,7 +88,10 @@ public final class PendingNotices {
 
     /** Returns whether the deltas of the commands of {@code source} through {@code offset} are applied. */
     public boolean reflectsOffset(int source, long offset) {
-        long deliveredOffset = inbox.getDeliveredOffset(source);
+        // Once the source has been heard, its notices are more recent than the logged offset.
+        long deliveredOffset = proofs.getAnnouncedOffset(source) == 0
+                ? inbox.getReflectedOffset(source)
+                : inbox.getDeliveredOffset(source);
         // Only the source's summary tells how much of an earlier timeline was kept.
         if (deliveredOffset >= offset && offset >= Timelines.getBaseOffset(deliveredOffset)) {
             return true;
@@ -101,6 +106,21 @@ public final class PendingNotices {
             }
         }
         return true;
+    }
+
+    /** Returns, for the other partitions with no proof after {@code maxProvenRound}, the reflected offsets that the log lacks. */
+    Map<Integer, Long> listUnloggedOffsets(int ownPartition, long maxProvenRound) {
+        Map<Integer, Long> offsetsBySource = new TreeMap<>();
+        for (int source = 0; source < proofs.getSourceCount(); source++) {
+            long offset = proofs.getAnnouncedOffset(source);
+            if (proofs.getProvenRound(source) <= maxProvenRound
+                    && source != ownPartition
+                    && offset > inbox.getReflectedOffset(source)
+                    && reflectsOffset(source, offset)) {
+                offsetsBySource.put(source, offset);
+            }
+        }
+        return offsetsBySource;
     }
 
     /** Adds a notice before its statement is recorded. All sources must have proven {@code commonRound}. */

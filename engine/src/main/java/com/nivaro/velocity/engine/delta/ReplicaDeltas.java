@@ -7,7 +7,9 @@ import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.delta.Outbox;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.raft.RaftReplica;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,9 @@ public final class ReplicaDeltas {
 
     /** A backlog of this size gets a checkpoint whenever it has halved. */
     private static final long MIN_FREED_BYTES = 1 << 20;
+
+    /** After this time without a proof, the offset of a source is logged at once. */
+    private static final long SOURCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final ShardContext context;
     private final ShardDeltas shard;
@@ -108,6 +113,21 @@ public final class ReplicaDeltas {
         }
     }
 
+    /** Logs the offsets whose deltas are applied, so that a restarted replica accepts their tokens while a source is down. */
+    public void proposeReflectedOffsets(CommandLog log, long nowNanos) {
+        proposeReflectedOffsets(log, Long.MAX_VALUE, nowNanos);
+    }
+
+    private void proposeReflectedOffsets(CommandLog log, long maxProvenRound, long nowNanos) {
+        if (context.host().getFeatureGate().isLevelActive(FeatureRange.SECOND_LEVEL) && isLogAvailable.getAsBoolean()) {
+            Map<Integer, Long> offsets = destination.notices.listUnloggedOffsets(destination.partition, maxProvenRound);
+            if (!offsets.isEmpty()) {
+                log.addInternalCommand(
+                        entry -> destination.state.getInbox().writeReflectedOffsetsCommand(offsets, entry), nowNanos);
+            }
+        }
+    }
+
     public void receiveBatchRequest(int fromNodeId, ByteReader body, long nowNanos) {
         if (source.canSendDeltas(nowNanos)) {
             responder.receiveRequest(fromNodeId, body);
@@ -170,6 +190,7 @@ public final class ReplicaDeltas {
         outboxAge.updateMark(destination.state, nowNanos);
         if (log != null && raft.canPropose() && !log.isSteppingTime()) {
             trimmer.proposeTrim(outbox, log, nowNanos);
+            proposeReflectedOffsets(log, nowNanos - SOURCE_TIMEOUT_NANOS, nowNanos);
         } else if (!raft.isOwner() && raft.getOwnerNodeId() != NodeAddress.NO_NODE) {
             trimmer.sendDeliveries(outbox, raft.getOwnerNodeId());
         }

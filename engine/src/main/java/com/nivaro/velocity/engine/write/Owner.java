@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /**
  * The work of a partition's owner during one epoch, from the moment it has applied everything before that epoch. A
@@ -113,8 +114,11 @@ public final class Owner {
         return proposer;
     }
 
-    /** Turns input into log entries, before replication is polled. Returns the next deadline. */
-    public long proposeCommands(long nowNanos) {
+    /**
+     * Turns input into log entries, before replication is polled. {@code digestListener} may add commands to the entry of
+     * a digest command. Returns the next deadline.
+     */
+    public long proposeCommands(ObjLongConsumer<CommandLog> digestListener, long nowNanos) {
         if (!raft.canPropose()) {
             return Instants.NO_DEADLINE;
         }
@@ -134,6 +138,7 @@ public final class Owner {
                         || (state.getLogTime() > 0 && clock.getTimeMillis() - proposer.getLogTime() > MAX_IDLE_MILLIS)
                         || state.getSchema().isPending())) {
             proposer.addInternalCommand(state::writeDigestCommand, nowNanos);
+            digestListener.accept(proposer, nowNanos);
             nextDigestNanos = nowNanos + DIGEST_INTERVAL_NANOS;
             digestOffset = state.getOffset() + 1;
         }

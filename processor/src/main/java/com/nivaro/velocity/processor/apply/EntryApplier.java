@@ -163,7 +163,9 @@ public final class EntryApplier {
                 continue;
             }
             index++;
-            components.progress().advancePosition(epoch);
+            if (type != CommandType.REFLECTED_OFFSETS) {
+                components.progress().advancePosition(epoch);
+            }
             if (type == CommandType.APPEND) {
                 components.digest().startHashing();
                 eventsByStream[step.streamId].applyAppend(payload, step.start, step.end, step.key, false, sink);
@@ -279,7 +281,11 @@ public final class EntryApplier {
             case MARK_INEXACT ->
                 components.inbox().applyInexactCommand(components.progress().getLogTime());
             case FENCE_DECISIONS -> components.progress().getFences().applyFence();
-            case FORK_CLUSTER -> components.lineage().applyClusterFork(command, components.feed());
+            case REFLECTED_OFFSETS -> components.inbox().applyReflectedOffsetsCommand(command);
+            case FORK_CLUSTER -> {
+                components.lineage().applyClusterFork(command, components.feed());
+                components.inbox().clearReflectedOffsets();
+            }
             case ACCEPT_RESTORE -> components.restoreGuard().applyAcceptCommand(command);
             case APPEND,
                     GUARDED_APPEND,

@@ -8,6 +8,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import java.util.Arrays;
+import java.util.Map;
 
 /** Makes the delivery of deltas exactly-once: it remembers the last delta that was applied from each source. */
 public final class Inbox {
@@ -16,6 +17,9 @@ public final class Inbox {
     private final PartitionWindows windows;
     private final long[] sequenceBySource;
     private final long[] offsetBySource;
+    /** By source: an offset through which no delta follows the last applied one, or 0. */
+    private final long[] reflectedOffsetBySource;
+
     private final int[] checksumBySource;
     private final BackfillLossDetector lossDetector;
     private final ByteReader uncheckedDeltas = new ByteReader();
@@ -38,6 +42,7 @@ public final class Inbox {
         this.windows = windows;
         sequenceBySource = new long[partitionCount];
         offsetBySource = new long[partitionCount];
+        reflectedOffsetBySource = new long[partitionCount];
         checksumBySource = new int[partitionCount];
         lossDetector = new BackfillLossDetector(partitionCount, windows);
     }
@@ -52,6 +57,11 @@ public final class Inbox {
 
     public long getDeliveredOffset(int source) {
         return offsetBySource[source];
+    }
+
+    /** Returns the highest offset of {@code source} through which the log shows all deltas to be applied. */
+    public long getReflectedOffset(int source) {
+        return Math.max(offsetBySource[source], reflectedOffsetBySource[source]);
     }
 
     /** Returns the checksum of the last applied run of {@code source}, or {@link DeltaRun#NO_CHECKSUM}. */
@@ -124,6 +134,7 @@ public final class Inbox {
                 checksumBySource[source] = windows.getRules().isActive() ? run.checksum : DeltaRun.NO_CHECKSUM;
                 sequenceBySource[source] = run.lastSequence;
                 offsetBySource[source] = run.sourceOffset;
+                reflectedOffsetBySource[source] = 0;
                 lossDetector.recordDelivery(source);
                 return true;
             }
@@ -164,6 +175,40 @@ public final class Inbox {
         lossDetector.checkSkip(source, sequenceBySource[source], sequence, logTime);
         sequenceBySource[source] = Math.max(sequenceBySource[source], sequence);
         checksumBySource[source] = DeltaRun.NO_CHECKSUM;
+    }
+
+    /** Writes a {@link CommandType#REFLECTED_OFFSETS} with {@code offsets}, by source. Their deltas must have been applied. */
+    public void writeReflectedOffsetsCommand(Map<Integer, Long> offsets, ByteWriter entry) {
+        int prefixOffset = CommandType.REFLECTED_OFFSETS.beginCommand(entry);
+        offsets.forEach((source, offset) -> entry.writeVarLong(source)
+                .writeVarLong(sequenceBySource[source])
+                .writeVarLong(offset));
+        SizePrefix.endContent(entry, prefixOffset);
+    }
+
+    public void applyReflectedOffsetsCommand(ByteReader command) {
+        while (command.hasRemaining()) {
+            int source = command.readVarInt();
+            long sequence = command.readVarLong();
+            long offset = command.readVarLong();
+            // A run that was applied in between can have started another timeline.
+            if (sequence == sequenceBySource[source]) {
+                reflectedOffsetBySource[source] = offset;
+            }
+        }
+    }
+
+    /** Follows a restore from backup, after which a source can use an offset again. */
+    public void clearReflectedOffsets() {
+        Arrays.fill(reflectedOffsetBySource, 0);
+    }
+
+    public void writeReflectedOffsets(ByteWriter metadata) {
+        Arrays.stream(reflectedOffsetBySource).forEach(metadata::writeVarLong);
+    }
+
+    public void restoreReflectedOffsets(ByteReader metadata) {
+        Arrays.setAll(reflectedOffsetBySource, _ -> metadata.readCounter());
     }
 
     /** Writes {@code [var source, var offset]} for every source. */

@@ -39,6 +39,11 @@ public enum CommandType {
     LEGACY_DIGEST(10),
     /** The {@code var} source and {@code var} sequence number up to which deltas were lost here and trimmed there. */
     SKIP_DELTAS(11),
+    /**
+     * From feature level 2: triples of a {@code var} source, sequence number and offset, through which that source has no
+     * later delta for this partition. It takes no offset, because every other partition would then log that one.
+     */
+    REFLECTED_OFFSETS(61),
     /** A repeated event with {@code exclude_current}: the whole answer; see {@code FirstAnswers}. */
     REPLAY_ANSWER(12),
     /** A conflicting event that raises {@link EventRecord#conflictTime}: the sized record key, the record's value. */

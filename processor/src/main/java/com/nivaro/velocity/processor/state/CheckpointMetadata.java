@@ -57,6 +57,7 @@ public record CheckpointMetadata(int partition, int partitionCount) {
         if (components.windows().getRules().isActive()) {
             components.inbox().writeChecksums(lastSection);
             components.outbox().writeChecksums(lastSection);
+            components.inbox().writeReflectedOffsets(lastSection);
         }
         components.progress().getFences().writeCheckpoint(lastSection);
         return () -> {
@@ -112,6 +113,7 @@ public record CheckpointMetadata(int partition, int partitionCount) {
         if (components.windows().getRules().isActive()) {
             components.inbox().restoreChecksums(metadata);
             components.outbox().restoreChecksums(metadata);
+            components.inbox().restoreReflectedOffsets(metadata);
         }
         components.progress().getFences().restoreCheckpoint(metadata);
         metadata.requireEnd();
