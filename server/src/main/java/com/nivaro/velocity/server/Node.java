@@ -216,7 +216,9 @@ public final class Node implements AutoCloseable {
                 register(new StorageThreads(view.getLayout().getPartitionCount(), config.shardCount()));
         CheckpointTransfers transfers = new CheckpointTransfers(context, checkpoints.partitions(), threads);
         BackupServer backups = register(new BackupServer(() -> new BackupSettings(
-                config.security().getSecretFingerprint(), view.getState().schemas())));
+                        config.security().getSecretFingerprint(),
+                        view.getState().schemas())
+                .withMetadata(view.getState())));
         register(() -> shards.forEach(ShardThread::stopThread));
         ReplicaManager replicas = register(new ReplicaManager(
                 context, new ReplicaManager.Storage(storage, checkpoints, log, threads, transfers, backups), shards));

@@ -30,7 +30,7 @@ public record BackupSettings(
     private static final int SECOND_LEVEL_FORMAT_VERSION = 3;
     private static final RestoreOrigin NUMBERED_ORIGIN = RestoreOrigin.NONE.withNumberedDecisionIds();
 
-    /** Returns the settings that a node sends. {@link #withMetadata} completes them. */
+    /** Returns settings of the first level. {@link #withMetadata} completes them. */
     public BackupSettings(long secretFingerprint, List<SchemaSource> schemas) {
         this(secretFingerprint, schemas, false, true);
     }

@@ -49,15 +49,16 @@ final class DecisionIdRules {
         List<StreamDefinition> addedStreams = next.getDeclaredStreams().stream()
                 .skip(latest.getStreams().size())
                 .toList();
-        String idChange = describeIdChange(getOrigin(state), addedStreams);
+        String idChange = describeIdChange(state, addedStreams);
         return idChange == null || allowedRisks.contains(SchemaRisk.NEW_DECISION_IDS)
                 ? null
-                : "%s, or give %s if the restore has lost no such appends"
+                : "%s, or give %s if no such appends were lost"
                         .formatted(idChange, SchemaRisk.NEW_DECISION_IDS.getOptionName());
     }
 
-    /** Returns why {@code origin} does not determine the decision ids of {@code addedStreams}, with the remedy, or null. */
-    private static @Nullable String describeIdChange(RestoreOrigin origin, List<StreamDefinition> addedStreams) {
+    /** Returns why {@code state} does not determine the decision ids of {@code addedStreams}, with the remedy, or null. */
+    private static @Nullable String describeIdChange(MetadataState state, List<StreamDefinition> addedStreams) {
+        RestoreOrigin origin = getOrigin(state);
         String hashChange = describeHashChange(origin);
         for (StreamDefinition stream : addedStreams) {
             if (hashChange != null && stream.getPrimaryKey().fields().stream().anyMatch(FieldDefinition::sensitive)) {
@@ -65,13 +66,28 @@ final class DecisionIdRules {
                         .formatted(stream.name(), hashChange);
             }
         }
-        return origin.isOfFirstLevel() && addedStreams.size() > 1
-                ? ("this cluster was restored from a backup that precedes `velocity upgrade finalize`, so the decision ids of"
+        String orderLoss = describeOrderLoss(state);
+        return orderLoss != null && addedStreams.size() > 1
+                ? ("this cluster %s, so the decision ids of"
                                 + " repeated guarded appends follow the order in which streams are added. Add the streams %s one at a time,"
                                 + " in their original order")
-                        .formatted(addedStreams.stream()
-                                .map(StreamDefinition::name)
-                                .toList())
+                        .formatted(
+                                orderLoss,
+                                addedStreams.stream()
+                                        .map(StreamDefinition::name)
+                                        .toList())
+                : null;
+    }
+
+    /** Returns why streams may have been lost that a file of the first feature level listed in any order, or null. */
+    private static @Nullable String describeOrderLoss(MetadataState state) {
+        if (getOrigin(state).isOfFirstLevel()) {
+            return "was restored from a backup that precedes `velocity upgrade finalize`";
+        }
+        boolean hasNumberedIds = state.featureLevels().activeLevel() < FeatureRange.SECOND_LEVEL
+                || getOrigin(state).hasNumberedDecisionIds();
+        return hasNumberedIds && state.getLossCount() > 0
+                ? "began before release 0.3.0 and has accepted data loss"
                 : null;
     }
 

@@ -197,6 +197,20 @@ class SchemaHistoryTest {
     }
 
     @Test
+    void takesNoStreamNumbersFromAFileAfterALossOfMetadata() {
+        state = state.withFeatureLevels(FeatureLevels.FIRST).withVersion(LossCounts.getFirstNumber(1));
+        assertThatThrownBy(() -> addVersion(TEXT + PAYOUTS + LOGINS)).hasMessageContaining("one at a time");
+
+        finalizeUpgrade();
+        assertThatThrownBy(() -> addVersion(TEXT + PAYOUTS + LOGINS)).hasMessageContaining("one at a time");
+
+        addVersion(TEXT + LOGINS);
+        assertThat(addVersion(TEXT + LOGINS + PAYOUTS).getStreams())
+                .map(StreamDefinition::name)
+                .endsWith("logins", "payouts");
+    }
+
+    @Test
     void takesNoStreamNumbersFromAFileAfterARestoreOfTheFirstLevel() {
         state = state.withFeatureLevels(FeatureLevels.FIRST);
         BackupSettings backup = createBackupSettings();
