@@ -107,3 +107,21 @@ Another model read the edits of the first four tests below since `dedae369`, and
 | `OutdatedMapTest`, `RestoredStartTest`, `RemovedNodeTest` | One expected failure each; in the first two, code moved into helper methods | Not independently reviewed |
 
 After that review, `ScalingTest` went back to its single call of `safe-to-stop`, which has never been seen to fail. It keeps the added assertion on the refusal.
+
+## Sixth review
+
+Another model read every edit of the tests, `simulator`, `testkit` and the alert tests from `266e61b6` to `4287fc61`. It wrote only the repairs, which add assertions and have no independent review.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `StorageFailureTest`, transient error | Waited for a healthy cluster before its last checkpoint | The old check was wrong, because a replica refuses that command during its repair. **Weaker, repaired**: the immediate checkpoint is back, and allows only that refusal |
+| `ConsumerLoopTest` | Four expected failures pass | Same steps and assertions. Two accepted any exception, and now require the connector's message |
+| `RestoredMapTest` | A second proposer gets the first id instead of none; a stopped holder blocks no other | Intended, as strict: there is one id, also with lost messages. It again checks the verified nodes after the second round |
+| `DecisionAcrossLossTest` | The expected failure is replaced by a test that sends a fence | Intended, same promise: the search cannot miss a logged decision. `KeptOutcomeCheckTest` and `MetadataLossTest` require that a node sends the fence. At the first feature level the old issue remains, without a test of its own |
+| `SchemaHistoryTest` | The expected failure required the old hashes; its replacement requires a refusal | Intended, same promise: no other decision ids, unless the operator allows them |
+| `RemovedNodeTest`, `RestoredStartTest` | No longer expected to fail; more cases and assertions | Stricter. The latter keeps its timeout of 15 s for a wait of 10 s, which took 10.6 s on two CPUs |
+| `OutdatedMapTest`, `WindowProbesTest`, `PartialReadTest` | No longer expected to fail | Same steps and assertions |
+| `ScalingTest`, `TestReplica`, `ClockScenariosTest` | No retry; more assertions | Stricter |
+| `ReleasedDataTest`, `IncarnationTest`, `DivergenceTest`, `HttpProtocolTest`, `NodeHelloTest`, `MetadataLossTest`, `LocalAuthority` and the other fixtures | Moved code, new signatures or cases | As strict |
+
+Every new test asserts a result. Two were repaired: `ScrubTest` took a late status for a report of no damage, and a retry loop of `MetadataLossTest` had no timeout.

@@ -260,7 +260,8 @@ final class ConsumerLoopTest {
         replaceTopicAndDeleteOffsets();
         appends.clear();
         restartConnector(false, "");
-        var _ = catchThrowable(() -> pollRecord(WITH_FEE.formatted(7)));
+        assertThatThrownBy(() -> pollRecord(WITH_FEE.formatted(7)))
+                .hasMessageContainingAll("no offset in topic charges", "apply the latest schema");
         assertThat(appends).as("the appends without the lost field").isEmpty();
     }
 
@@ -270,10 +271,11 @@ final class ConsumerLoopTest {
         commitRecord();
         replaceTopicAndDeleteOffsets();
         restartConnector(false, "fee");
-        var _ = catchThrowable(() -> {
-            pollRecord(WITH_FEE.formatted("{}"));
-            loop.drainAndCommit();
-        });
+        assertThatThrownBy(() -> {
+                    pollRecord(WITH_FEE.formatted("{}"));
+                    loop.drainAndCommit();
+                })
+                .hasMessageContainingAll("[fee]", "--map");
         assertThat(producer.history())
                 .as("the dead letters for the added field")
                 .isEmpty();

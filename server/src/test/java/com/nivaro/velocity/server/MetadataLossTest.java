@@ -369,7 +369,12 @@ final class MetadataLossTest {
             RawConnection.readFrame(socket);
             ByteReader response;
             int status;
+            long deadlineNanos =
+                    MonotonicClock.nanoTime() + Duration.ofMinutes(2).toNanos();
             do {
+                assertThat(deadlineNanos - MonotonicClock.nanoTime())
+                        .as("nanoseconds until the timeout for node 3 to own the partition")
+                        .isPositive();
                 socket.getOutputStream().write(request.toByteArray());
                 response = RawConnection.readResponse(socket);
                 status = response.readByte();

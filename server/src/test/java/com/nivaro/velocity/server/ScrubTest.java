@@ -74,8 +74,7 @@ final class ScrubTest {
                 client.checkpoint();
                 cluster.stopNode(1);
                 cluster.startNode(1);
-                waitUntil("node 1 answers", () -> getCounter(client, "scrubbed_bytes") >= 0);
-                assertThat(getCounter(client, "start_found_damage")).isNotPositive();
+                waitUntil("node 1 reports no damage", () -> getCounter(client, "start_found_damage") == 0);
 
                 cluster.stopNode(1);
                 if (damagesLog) {

@@ -2,6 +2,7 @@ package com.nivaro.velocity.server;
 
 import static com.nivaro.velocity.server.InProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.VelocityClient;
@@ -98,6 +99,10 @@ final class StorageFailureTest {
 
                 waitUntil("no replica reports damage", () -> countDamagedReplicas(client) == 0);
                 // The last replica can begin its repair before it reads its manifest again.
+                Throwable refusal = catchThrowable(client::checkpoint);
+                if (refusal != null) {
+                    assertThat(refusal).hasMessageContaining("the replica is copying a checkpoint from a peer");
+                }
                 waitUntil("the cluster is healthy", () -> client.getStatus().isHealthy());
                 client.checkpoint();
             }

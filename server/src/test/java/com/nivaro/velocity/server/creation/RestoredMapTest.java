@@ -53,6 +53,7 @@ final class RestoredMapTest {
         assertThat(winner).isNotNull();
         assertThat(listVerifiedIds(winner)).containsExactly(2, 3);
         assertThat(getId(runRound(1, Set.of(1, 2, 3)))).isEqualTo(getId(winner));
+        assertThat(listVerifiedIds(winner)).containsExactly(1, 2, 3);
     }
 
     @Test
