@@ -3,6 +3,7 @@ package com.nivaro.velocity.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.server.config.DataDirectory;
@@ -293,5 +294,13 @@ public final class InProcessCluster implements AutoCloseable {
         } catch (IOException exception) {
             return false;
         }
+    }
+
+    /** A read of the metadata can still return a version that precedes {@code planned}, and so has no moves. */
+    public static void waitForMoves(VelocityClient client, MetadataState planned) {
+        waitUntil("the moves are complete", () -> {
+            MetadataState state = client.getMetadata();
+            return state.version() >= planned.version() && state.countRemainingMoves() == 0;
+        });
     }
 }

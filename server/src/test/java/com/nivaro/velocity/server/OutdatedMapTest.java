@@ -7,6 +7,7 @@ import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.MetadataCommand;
+import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.server.config.NodeConfig;
@@ -144,10 +145,10 @@ final class OutdatedMapTest {
 
     private static void replaceThirdNode(InProcessCluster cluster, VelocityClient client) throws IOException {
         NodeAddress replacement = cluster.configureJoiningNode(6);
-        client.submitMetadataCommand(new MetadataCommand.Rebalance(List.of(replacement), List.of(3)), false);
+        MetadataState planned =
+                client.submitMetadataCommand(new MetadataCommand.Rebalance(List.of(replacement), List.of(3)), false);
         cluster.startNode(6);
-        InProcessCluster.waitUntil(
-                "the moves are complete", () -> client.getMetadata().countRemainingMoves() == 0);
+        InProcessCluster.waitForMoves(client, planned);
         cluster.stopNode(3);
         client.submitMetadataCommand(new MetadataCommand.RemoveNodes(List.of(3)), false);
         InProcessCluster.waitUntil(

@@ -133,8 +133,7 @@ class RemovedNodeTest {
     }
 
     private static void completeMoves(VelocityClient client, MetadataCommand command) {
-        client.submitMetadataCommand(command, false);
-        waitUntil("the moves are complete", () -> client.getMetadata().countRemainingMoves() == 0);
+        InProcessCluster.waitForMoves(client, client.submitMetadataCommand(command, false));
     }
 
     private static HttpResponse<String> sendRequest(HttpClient http, int port, String path) {

@@ -2,6 +2,7 @@ package com.nivaro.velocity.server.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.LastBackup;
 import com.nivaro.velocity.protocol.MetadataCommand;
@@ -32,6 +33,16 @@ final class OverlappingBackupsTest {
                 assertRecorded(client, newest, newest);
             }
         }
+    }
+
+    @Test
+    @ExpectedToFail(message = "the limit of the last scheduled backup")
+    void takesTheLimitOfAScheduledBackupThatAnUnscheduledOneOvertakes() {
+        LastBackup recorded = new LastBackup(3, 0).mergeRecord(new LastBackup(1, 26 * HOUR_MILLIS), 4);
+
+        assertThat(new LastBackup(2, HOUR_MILLIS).mergeRecord(recorded, 5))
+                .as("the limit of the last scheduled backup")
+                .isEqualTo(new LastBackup(3, HOUR_MILLIS));
     }
 
     private static void assertRecorded(VelocityClient client, LastBackup reported, LastBackup expected) {

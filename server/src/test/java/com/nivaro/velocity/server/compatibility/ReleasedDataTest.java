@@ -104,10 +104,6 @@ final class ReleasedDataTest {
     void servesDataDirectoriesBeforeAndAfterItRewritesThem() throws Exception {
         createCluster(UUID.fromString(recording.get("cluster_id").asString()));
         extractArchive("cluster.zip", directory);
-        for (int nodeId : InProcessCluster.NODE_IDS) {
-            // An interrupted build leaves markers that are ahead of the recorded data.
-            cluster.deleteMarker(nodeId);
-        }
         cluster.startAllNodes();
         assertNodesFindQuotedKeysForEarlierClients();
         assertRecordedAnswers();
@@ -155,6 +151,10 @@ final class ReleasedDataTest {
     private void createCluster(UUID clusterId) throws IOException {
         long offsetMillis = recording.get("end_time").asLong() - System.currentTimeMillis();
         cluster = new InProcessCluster(directory, "", clusterId);
+        for (int nodeId : InProcessCluster.NODE_IDS) {
+            // An interrupted build leaves markers that are ahead of the recorded data.
+            cluster.deleteMarker(nodeId);
+        }
         InProcessCluster.NODE_IDS.forEach(nodeId -> cluster.setClockOffset(nodeId, Duration.ofMillis(offsetMillis)));
         Files.writeString(directory.resolve("secret"), recording.get("secret").asString());
         Files.writeString(directory.resolve("schema.yaml"), Files.readString(getReleaseFile("schema.yaml")));
