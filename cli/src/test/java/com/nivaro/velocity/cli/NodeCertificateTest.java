@@ -111,6 +111,23 @@ final class NodeCertificateTest {
         assertThatThrownBy(() -> createNodeTls("installed")).hasMessageContainingAll("tls.key", "handshake", "P-384");
     }
 
+    @Test
+    void rejectsAnRsaKeyThatOpenSslCallersRefuse() throws IOException {
+        for (String bitCount : List.of("1024", "2048")) {
+            String operation = "-genkeypair -keyalg RSA -signer ca -dname CN=node -ext san=ip:127.0.0.1";
+            runKeytool(authority, "rsa-" + bitCount, operation, "-keysize", bitCount);
+            authority.issueCertificate("rsa-" + bitCount, "127.0.0.1");
+        }
+        installCertificate("rsa-2048");
+        try (NodeTls tls = createNodeTls("installed")) {
+            installCertificate("rsa-1024");
+            tls.reloadFiles();
+            assertThat(tls.hasRejectedFiles()).isTrue();
+        }
+        assertThatThrownBy(() -> createNodeTls("installed"))
+                .hasMessageContainingAll("tls.certificate", "1024 bits", "at least 2048");
+    }
+
     private static void installCertificate(String name) throws IOException {
         Files.copy(authority.getCertificateFile(name), authority.getCertificateFile("installed"), REPLACE_EXISTING);
         Files.copy(authority.getKeyFile(name), authority.getKeyFile("installed"), REPLACE_EXISTING);

@@ -16,6 +16,7 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.RSAPublicKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
 import java.util.Arrays;
@@ -41,6 +42,9 @@ final class Certificates {
 
     /** TLS 1.3 has no key exchange names, so this is what the JDK passes to a trust manager. */
     private static final String AUTHENTICATION_TYPE = "UNKNOWN";
+
+    /** The JDK accepts 1,024 bits, but OpenSSL at its default security level does not. */
+    private static final int MIN_RSA_BIT_COUNT = 2048;
 
     private Certificates() {}
 
@@ -86,6 +90,19 @@ final class Certificates {
         chain[0].checkValidity();
         trustManager.checkServerTrusted(chain, AUTHENTICATION_TYPE);
         trustManager.checkClientTrusted(chain, AUTHENTICATION_TYPE);
+    }
+
+    static void requireKeySizes(X509Certificate[] chain) throws CertificateException {
+        for (X509Certificate certificate : chain) {
+            if (certificate.getPublicKey() instanceof RSAPublicKey key
+                    && key.getModulus().bitLength() < MIN_RSA_BIT_COUNT) {
+                throw new CertificateException("the RSA key of %s has %s bits; expected at least %s"
+                        .formatted(
+                                certificate.getSubjectX500Principal(),
+                                key.getModulus().bitLength(),
+                                MIN_RSA_BIT_COUNT));
+            }
+        }
     }
 
     static X509ExtendedTrustManager createTrustManager(X509Certificate[] authorities)

@@ -1,0 +1,15 @@
+# A node adopted an RSA key that OpenSSL callers refuse
+
+**Found** as a lead by an independent test of the operator's tools.
+
+**Symptom.** After a rotation to an RSA key of 1,024 bits, Python's HTTPS requests to the node failed with `EE certificate key too weak`.
+
+**Cause.** The node checked its files with the JDK and BoringSSL, which accept that size. OpenSSL's default security level requires 2,048 bits.
+
+**Fix.** `Certificates.requireKeySizes` refuses a shorter RSA key anywhere in `tls.certificate`. A running node keeps its previous files, and reports the rejection.
+
+**Test.** `NodeCertificateTest.rejectsAnRsaKeyThatOpenSslCallersRefuse` failed before. On real processes, HTTPS now continues after that rotation.
+
+**Cost.** A node with such a key does not start, so replace it before the upgrade.
+
+**Elsewhere.** The handshake check already refuses other curves than P-256 and P-384. The keys in `tls.ca` are not checked, because that file can list a CA that is being retired.
