@@ -76,13 +76,13 @@ public final class BackupRecorder {
         } else if (step == BackupStep.PREPARE) {
             checkpointer.requestCheckpoint(request);
         } else if (step == BackupStep.BEGIN) {
-            abortRecording("another backup has started");
+            abortRecording(BackupStep.CONFLICT_REASON);
             recording = new Recording(ticket, request, backupStorage, raft.getAppliedIndex(), nowNanos);
             checkpointer.requestCheckpoint();
         } else if (current == null) {
             refuseStep(request, abortReason);
         } else if (!current.ticket.equals(ticket)) {
-            refuseStep(request, "another backup has started");
+            refuseStep(request, BackupStep.CONFLICT_REASON);
         } else if (current.request != null || step.getCode() != current.completedStep.getCode() + 1) {
             refuseStep(request, "step=%s does not follow step=%s".formatted(step, current.completedStep));
         } else {

@@ -24,6 +24,9 @@ public enum BackupStep {
     /** Likewise for bindings. The recorded entries are then stored with the retained files. */
     END_BINDINGS;
 
+    /** Ends the message of a refusal that a concurrent backup has caused, also in release 0.2.0. */
+    public static final String CONFLICT_REASON = "another backup has started";
+
     public static BackupStep read(ByteReader reader) {
         int code = reader.readByte();
         if (code >= values().length) {

@@ -47,6 +47,11 @@ public final class BackupRun {
     /** Doubles after each timeout, so that a hung source is left soon, and a slow cluster still completes. */
     private static final Duration FIRST_STEP_TIMEOUT = Duration.ofSeconds(15);
 
+    /** Doubles after each conflict with another backup, to 55 minutes, so that a long download can complete meanwhile. */
+    private static final long CONFLICT_BACKOFF_MILLIS = 200;
+
+    private static final int MAX_BACKOFF_EXPONENT = 14;
+
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final VelocityClient client;
@@ -87,6 +92,7 @@ public final class BackupRun {
         try (var _ = target.lockDirectory()) {
             requireSameCluster();
             int failureCount = 0;
+            int conflictCount = 0;
             while (true) {
                 try {
                     return new Result(BackupSummary.fromCatalog(attemptBackup()), copiedBytes);
@@ -104,6 +110,10 @@ public final class BackupRun {
                     // A node sends its clients the new map when it drops a replica.
                     Thread.sleep(FIRST_RETRY_DELAY);
                     boolean hasSourceMoved = sources.forgetMovedSources(client.getLayout());
+                    if (BackupSources.isConflict(failure)) {
+                        waitAfterConflict(failure, ++conflictCount);
+                        continue;
+                    }
                     if (!hasSourceMoved && ++failureCount == MAX_ATTEMPT_COUNT) {
                         throw failure;
                     }
@@ -114,6 +124,13 @@ public final class BackupRun {
                 }
             }
         }
+    }
+
+    /** The delay is random, because backups that have aborted each other would otherwise start together again. */
+    private void waitAfterConflict(Exception failure, int conflictCount) throws InterruptedException {
+        long delayMillis = RANDOM.nextLong(CONFLICT_BACKOFF_MILLIS << Math.min(conflictCount, MAX_BACKOFF_EXPONENT));
+        options.progressListener().accept("retrying in %s ms: %s".formatted(delayMillis, failure.getMessage()));
+        Thread.sleep(delayMillis);
     }
 
     /** A node that has lost its replica of a partition refuses it as invalid. */

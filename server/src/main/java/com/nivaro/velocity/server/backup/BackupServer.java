@@ -6,6 +6,7 @@ import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.frame.BackupStep;
 import com.nivaro.velocity.protocol.frame.BackupTicket;
 import com.nivaro.velocity.server.network.ChannelStreams;
 import com.nivaro.velocity.server.threads.NodeThreads;
@@ -19,9 +20,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -47,6 +50,7 @@ public final class BackupServer implements AutoCloseable {
     static final int KEEP_ALIVE_PARTITION = Limits.MAX_PARTITION_COUNT;
 
     private static final int MAX_BACKUP_COUNT = 2;
+    private static final int MAX_EVICTED_TICKET_COUNT = 1024;
     private static final int QUEUE_CAPACITY = 2 * Limits.MAX_PARTITION_COUNT;
 
     /** The files of one attempt at a backup. */
@@ -71,6 +75,9 @@ public final class BackupServer implements AutoCloseable {
 
     /** Oldest first. Guarded by this object's monitor. */
     private final SequencedMap<BackupTicket, RetainedFiles> filesByTicket = new LinkedHashMap<>();
+
+    /** The tickets whose files later backups have evicted, oldest first. Guarded by this object's monitor. */
+    private final SequencedSet<BackupTicket> evictedTickets = new LinkedHashSet<>();
 
     public BackupServer(Supplier<BackupSettings> settings) {
         this(settings, MonotonicClock::nanoTime);
@@ -98,7 +105,11 @@ public final class BackupServer implements AutoCloseable {
             public void storeEntries(BackupTicket ticket, List<byte[]> chunks, LongConsumer callback) {
                 submitTask(callback, () -> {
                     BackupSnapshot snapshot = findSnapshot(ticket, partition);
-                    return snapshot == null ? FAILED : snapshot.addEntries(chunks);
+                    if (snapshot == null) {
+                        // The refusal of the download tells an evicted backup the cause.
+                        return isEvicted(ticket) ? 0 : FAILED;
+                    }
+                    return snapshot.addEntries(chunks);
                 });
             }
 
@@ -129,7 +140,8 @@ public final class BackupServer implements AutoCloseable {
         if (findSnapshot(ticket, partition) == null) {
             throw new VelocityException(
                     ErrorCode.NOT_FOUND,
-                    "the node retains no files of partition=%s for this backup".formatted(partition));
+                    "the node retains no files of partition=%s for this backup%s"
+                            .formatted(partition, isEvicted(ticket) ? ": " + BackupStep.CONFLICT_REASON : ""));
         }
         return streams -> {
             try {
@@ -194,13 +206,18 @@ public final class BackupServer implements AutoCloseable {
             displaced.add(previous);
         }
         if (filesByTicket.size() > MAX_BACKUP_COUNT) {
-            displaced.addAll(filesByTicket
-                    .pollFirstEntry()
-                    .getValue()
-                    .snapshotByPartition
-                    .values());
+            Map.Entry<BackupTicket, RetainedFiles> oldest = filesByTicket.pollFirstEntry();
+            displaced.addAll(oldest.getValue().snapshotByPartition.values());
+            evictedTickets.add(oldest.getKey());
+            if (evictedTickets.size() > MAX_EVICTED_TICKET_COUNT) {
+                evictedTickets.removeFirst();
+            }
         }
         return displaced;
+    }
+
+    private synchronized boolean isEvicted(BackupTicket ticket) {
+        return evictedTickets.contains(ticket);
     }
 
     private synchronized @Nullable BackupSnapshot findSnapshot(BackupTicket ticket, int partition) {

@@ -4,6 +4,7 @@ import com.nivaro.velocity.client.ClusterStatus;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.frame.BackupStep;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
@@ -62,8 +63,16 @@ final class BackupSources {
         failureCountBySource.merge(new Source(partition, nodeId), FAILURES_PER_RANK, Integer::sum);
     }
 
+    /** Returns whether a concurrent backup has caused {@code failure}, and not its source. */
+    static boolean isConflict(Throwable failure) {
+        return String.valueOf(failure.getMessage()).endsWith(BackupStep.CONFLICT_REASON);
+    }
+
     /** Makes later choices avoid a node: at once if {@code failure} is a timeout. Thread-safe. */
     synchronized void recordFailure(int nodeId, Throwable failure) {
+        if (isConflict(failure)) {
+            return;
+        }
         boolean isHung = failure instanceof SocketTimeoutException || failure instanceof TimeoutException;
         failureCountBySource.merge(new Source(ALL_PARTITIONS, nodeId), isHung ? FAILURES_PER_RANK : 1, Integer::sum);
     }
