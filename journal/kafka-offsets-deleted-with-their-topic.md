@@ -18,7 +18,7 @@ The first value stays, so the consumers of a new group agree on it, and commits 
 | Is missing otherwise | Starts as a new group |
 
 Backups omit the registrations and a loss of metadata clears them, so one that exists proves that no field was lost after it. A copy in the backup would not help a group that is newer than the backup.
-None is evicted, because its group would look new. A running connector repeats its registration every 5 s, which covers `upgrade finalize` and a loss.
+None is evicted, because its group would look new. A running connector repeats its registration every 5 s, which covers `upgrade finalize`, but [not a loss](kafka-renewed-registration.md).
 The request is `MARK_HISTORY` to the metadata group, because 0.2.0 closes the connection at an unknown frame type.
 
 | Rejected design | Defect |

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.kafka;
 
+import com.nivaro.velocity.ingest.EventFormat;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -83,6 +84,12 @@ record ColumnDigest(
                 streamName, columnNames.subList(0, Math.min(columnCount, columnNames.size())), schemaVersion);
         return prefix.streamChecksum == streamChecksum
                 && (prefix.columnCount != columnCount || prefix.namesChecksum != namesChecksum);
+    }
+
+    /** Returns whether {@code format} lacks any of these columns, or has a lower schema version. */
+    boolean isNewerThan(EventFormat format) {
+        return schemaVersion > format.getSchemaVersion()
+                || hasColumnsMissingFrom(format.getStreamName(), format.getColumnNames());
     }
 
     private static long computeChecksum(String text) {

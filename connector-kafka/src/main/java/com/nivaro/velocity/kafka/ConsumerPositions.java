@@ -122,7 +122,7 @@ final class ConsumerPositions {
             TopicStart proposed = new TopicStart(
                     topic.getValue(),
                     System.currentTimeMillis(),
-                    GroupProgress.mergeColumns(committed.values(), converter.getFormat()),
+                    progress.computeStartColumns(committed.values(), converter.getFormat()),
                     topicPartitions.stream()
                             .map(partition -> earliestOffsets.getOrDefault(partition, 0L))
                             .toList());
@@ -208,9 +208,12 @@ final class ConsumerPositions {
 
     /** Returns the group's start in {@code topic}, or null after it has scheduled a retry or found a gap. */
     private @Nullable TopicStart checkRegistration(String topic, TopicStart proposed, boolean hasOffsets) {
+        // A registration is permanent, so it waits until a lost schema has been applied again or dropped.
+        boolean isForced =
+                progress.trustsOffsets() || (hasOffsets && !proposed.columns().isNewerThan(converter.getFormat()));
         TopicStart registered;
         try {
-            registered = registrations.registerTopic(topic, proposed, hasOffsets || progress.trustsOffsets());
+            registered = registrations.registerTopic(topic, proposed, hasOffsets, isForced);
         } catch (VelocityException refusal) {
             if (refusal.getCode() == ErrorCode.NOT_FOUND) {
                 gapDescription = describeUnknownGroup(topic, refusal);
@@ -220,6 +223,11 @@ final class ConsumerPositions {
                 throw refusal;
             }
             return null;
+        }
+        if (!hasOffsets && !registered.topicId().equals(proposed.topicId())) {
+            log.writeLine(
+                    "topic %s was deleted, with any unread records, and created again since the group began; reading again from offset 0"
+                            .formatted(topic));
         }
         List<Integer> partitionsWithGap = registered.listPartitionsBehind(proposed);
         if (!partitionsWithGap.isEmpty()) {
@@ -293,7 +301,7 @@ final class ConsumerPositions {
     }
 
     private static String describeUnknownGroup(String topic, VelocityException refusal) {
-        return ("the group has no offset in topic %s, and may not be new: %s. If it has read a topic of this name before, apply the latest schema, and import any"
+        return ("the group has no offset in topic %s, and may not be new: %s. If it has read a topic of this name before, apply the latest schema with `velocity schema apply`, and import any"
                         + " unread events that Kafka has deleted. In either case, run the connector once with --trust-offsets to start at the earliest offsets")
                 .formatted(topic, refusal.getMessage());
     }

@@ -89,8 +89,17 @@ final class GroupProgress {
         points.setColumns(Objects.requireNonNullElse(points.findColumns(), columns));
     }
 
+    /** Returns the columns for a {@link TopicStart}. Trusted offsets drop the fields and versions that {@code format} lacks. */
+    ColumnDigest computeStartColumns(Collection<OffsetAndMetadata> commits, EventFormat format) {
+        ColumnDigest merged = mergeColumns(commits, format);
+        return trustsOffsets
+                ? ColumnDigest.fromColumns(format.getStreamName(), format.getColumnNames(), 0)
+                        .inheritHistory(merged, false)
+                : merged;
+    }
+
     /** Returns the newest columns in {@code commits}, none of them verified. A new group has those of {@code format}. */
-    static ColumnDigest mergeColumns(Collection<OffsetAndMetadata> commits, EventFormat format) {
+    private static ColumnDigest mergeColumns(Collection<OffsetAndMetadata> commits, EventFormat format) {
         ColumnDigest current = ColumnDigest.fromColumns(format.getStreamName(), format.getColumnNames(), 0);
         List<ResumePoints> points = commits.stream()
                 .filter(Objects::nonNull)

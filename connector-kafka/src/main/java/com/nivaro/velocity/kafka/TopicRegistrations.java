@@ -24,9 +24,9 @@ final class TopicRegistrations {
     /**
      * Returns the start that the group has registered earlier, or otherwise registers and returns {@code proposed}.
      *
-     * @throws VelocityException with {@code NOT_FOUND} if an earlier start may be lost and {@code isForced} is false
+     * @throws VelocityException with {@code NOT_FOUND} if an earlier start may be lost, unless {@code hasOffsets} or {@code isForced}
      */
-    TopicStart registerTopic(String topic, TopicStart proposed, boolean isForced) {
+    TopicStart registerTopic(String topic, TopicStart proposed, boolean hasOffsets, boolean isForced) {
         String value = proposed.formatText();
         try {
             value = destination.registerTopic(topic, value, isForced).join();
@@ -34,7 +34,7 @@ final class TopicRegistrations {
             if (!(failure.getCause() instanceof VelocityException refusal)) {
                 throw failure;
             }
-            if (!isForced || refusal.getCode() != ErrorCode.NOT_FOUND) {
+            if (!(hasOffsets || isForced) || refusal.getCode() != ErrorCode.NOT_FOUND) {
                 throw refusal;
             }
             log.writeLine("the group is not registered for topic %s: %s".formatted(topic, refusal.getMessage()));
@@ -43,12 +43,15 @@ final class TopicRegistrations {
         return TopicStart.parse(value);
     }
 
-    /** Repeats the registrations without waiting, because the cluster lacks them after an upgrade or a data loss. */
+    /**
+     * Repeats the registrations without waiting, because the cluster lacks them after an upgrade. None is forced, because
+     * its columns can precede a field that a data loss has erased together with it.
+     */
     void renewRegistrations() {
         if (System.nanoTime() - nextRenewalNanos >= 0) {
             nextRenewalNanos = System.nanoTime() + RENEWAL_INTERVAL.toNanos();
             valuesByTopic.forEach((topic, value) -> {
-                var _ = destination.registerTopic(topic, value, true);
+                var _ = destination.registerTopic(topic, value, false);
             });
         }
     }

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
  * How a consumer group began to read a topic. The cluster stores it, because the brokers can delete the group's offsets.
  *
  * @param timeMillis tells a stored start from a proposed one that is otherwise equal
- * @param columns those of the group at the registration, which can name a field that a restore has lost
+ * @param columns those of the group at the registration, which can name a field that only an earlier cluster had
  * @param offsets by partition; the group needs no record below them
  */
 record TopicStart(String topicId, long timeMillis, ColumnDigest columns, List<Long> offsets) {

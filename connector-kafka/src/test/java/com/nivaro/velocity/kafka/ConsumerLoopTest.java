@@ -70,6 +70,7 @@ final class ConsumerLoopTest {
     private final Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
     private final List<OffsetAndMetadata> seeks = new ArrayList<>();
     private final List<ErrorCode> registrationFailures = new ArrayList<>();
+    private int registrationRequestCount;
     private int failedLookupCount;
     private String topicId = "first";
     private long earliestOffset;
@@ -155,6 +156,7 @@ final class ConsumerLoopTest {
 
                     @Override
                     public CompletableFuture<String> registerTopic(String topic, String value, boolean isForced) {
+                        registrationRequestCount++;
                         return registrationFailures.isEmpty()
                                 ? history.registerSource(topic, value, isForced)
                                 : CompletableFuture.failedFuture(
@@ -263,6 +265,49 @@ final class ConsumerLoopTest {
         assertThatThrownBy(() -> pollRecord(WITH_FEE.formatted(7)))
                 .hasMessageContainingAll("no offset in topic charges", "apply the latest schema");
         assertThat(appends).as("the appends without the lost field").isEmpty();
+    }
+
+    @Test
+    void renewsNoRegistrationThatADataLossHasErased() throws InterruptedException {
+        commitRecord();
+        loseRecordWithAddedField();
+        int requestCountAtLoss = registrationRequestCount;
+        while (registrationRequestCount == requestCountAtLoss) {
+            Thread.sleep(20);
+            loop.pollRecords();
+        }
+        replaceTopicAndDeleteOffsets();
+        restartConnector(false, "");
+        assertThatThrownBy(loop::pollRecords).hasMessageContaining("apply the latest schema");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void dropsALostFieldPermanentlyAfterOneRunWithTrustedOffsets(boolean hasStoppedBefore) {
+        loseRecordWithAddedField();
+        if (hasStoppedBefore) {
+            restartConnector(false, "");
+            assertThatThrownBy(() -> pollRecord(VALID)).hasMessageContaining("schema apply");
+        }
+        restartConnector(true, "");
+        commitRecord();
+        replaceTopicAndDeleteOffsets();
+        restartConnector(false, "");
+        commitRecord();
+        assertThat(commits.get(PARTITION).offset()).isOne();
+    }
+
+    @Test
+    void logsOnceThatATopicWasReplacedBetweenTwoRuns() {
+        commitRecord();
+        replaceTopicAndDeleteOffsets();
+        for (int run = 0; run < 2; run++) {
+            restartConnector(false, "");
+            commitRecord();
+            assertThat(logLines)
+                    .filteredOn(line -> line.contains("created again"))
+                    .hasSize(1);
+        }
     }
 
     @Test
