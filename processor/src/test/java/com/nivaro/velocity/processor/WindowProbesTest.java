@@ -195,6 +195,30 @@ class WindowProbesTest {
         }
     }
 
+    /** The first batch ends inside the key, and the restarted replica has never held the entries that have expired. */
+    @Test
+    void discardsTheRemainderOfAKeyAfterLogTimeWasSetBack() {
+        Schema schema = createSchema("function: max, field: amount, window: 120s", "");
+        try (var owner = new PartitionState(schema, 0, 1, 1, null)) {
+            for (int ageMillis = 40_000; ageMillis > 0; ageMillis--) {
+                appendEvent(List.of(owner), 10 + ageMillis, NOW - ageMillis);
+            }
+            owner.getDigest().encodeProbes();
+            owner.applyEntry(1, new ByteWriter().writeLong(NOW + 120_000).toByteArray(), 0, null);
+            try (var restarted =
+                    new PartitionState(schema, 0, 1, 2, owner.beginCheckpoint().encodeMetadata())) {
+                ByteWriter step = new ByteWriter().writeLong(NOW);
+                owner.getTimeSteps().writeCommand(NOW, step);
+                List.of(owner, restarted).forEach(state -> state.applyEntry(1, step.toByteArray(), 0, null));
+
+                applyDigest(owner, restarted);
+
+                assertThat(owner.getDigest().getSampleValue())
+                        .isEqualTo(restarted.getDigest().getSampleValue());
+            }
+        }
+    }
+
     private static Schema createSchema(String aggregate, String decisions) {
         return Schema.parse("""
                 streams:

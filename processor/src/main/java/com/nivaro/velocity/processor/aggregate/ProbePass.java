@@ -43,6 +43,13 @@ final class ProbePass {
     /** Writes the next probes, and returns whether they are the last. */
     boolean writeBatch(long logTime, ByteWriter writer) {
         Batch batch = new Batch(logTime, writer);
+        // Log time can have been set back since the previous batch.
+        if (remainder != null
+                && !Probe.isComparable(
+                        windows.getWindows(remainder.getWindowsIndex()).getColumns(), logTime)) {
+            hasSkippedTable = true;
+            remainder = null;
+        }
         if (remainder != null && !batch.addProbe(remainder)) {
             return false;
         }
