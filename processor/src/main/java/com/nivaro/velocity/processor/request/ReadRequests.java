@@ -12,6 +12,7 @@ import com.nivaro.velocity.processor.format.FieldValues;
 import com.nivaro.velocity.processor.format.KeyStateRecord;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
+import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.processor.window.WindowStore;
 import com.nivaro.velocity.protocol.ClusterLayout;
@@ -63,12 +64,9 @@ public final class ReadRequests {
             throw new VelocityException(
                     ErrorCode.UNKNOWN_KEY_NAME, "stream %s has no key index=%s".formatted(stream.name(), keyIndex));
         }
-        if (stream.keys().get(keyIndex).isDropped()) {
-            requireNotPending(stream.id(), keyIndex);
-            throw new VelocityException(
-                    ErrorCode.UNKNOWN_KEY_NAME,
-                    "key %s has been dropped from stream %s"
-                            .formatted(stream.keys().get(keyIndex).name(), stream.name()));
+        VelocityException refusal = findKeyRefusal(components.getSchema(), stream.id(), keyIndex);
+        if (refusal != null) {
+            throw refusal;
         }
         int flags = RequestValidator.readFlags(body, RequestFlags.LIST_SOURCES | RequestFlags.ALLOW_PARTIAL);
         boolean listsSources = (flags & RequestFlags.LIST_SOURCES) != 0 && keyIndex > 0;
@@ -83,16 +81,21 @@ public final class ReadRequests {
                 (flags & RequestFlags.ALLOW_PARTIAL) != 0);
     }
 
-    /** The version may already serve elsewhere, so the refusal of its new key must not be final. */
-    private void requireNotPending(int streamId, int keyIndex) {
-        KeyDefinition declared =
-                components.getSchema().getDeclaredStreams().get(streamId).keys().get(keyIndex);
-        if (!declared.isDropped()) {
-            throw new VelocityException(
-                    ErrorCode.AGGREGATE_INCOMPLETE,
-                    "key %s is new in schema version=%s, which is pending until its aggregates are complete"
-                            .formatted(declared.name(), components.getSchema().getVersion()));
+    /** A pending version may already serve elsewhere, so the refusal of its new key must not be final. */
+    private static @Nullable VelocityException findKeyRefusal(Schema schema, int streamId, int keyIndex) {
+        StreamDefinition stream = schema.getStreams().get(streamId);
+        KeyDefinition key = stream.keys().get(keyIndex);
+        if (!key.isDropped()) {
+            return null;
         }
+        return schema.getDeclaredStreams().get(streamId).keys().get(keyIndex).isDropped()
+                ? new VelocityException(
+                        ErrorCode.UNKNOWN_KEY_NAME,
+                        "key %s has been dropped from stream %s".formatted(key.name(), stream.name()))
+                : new VelocityException(
+                        ErrorCode.AGGREGATE_INCOMPLETE,
+                        "key %s is new in schema version=%s, which is pending until its aggregates are complete"
+                                .formatted(key.name(), schema.getVersion()));
     }
 
     private PreparedRead prepareEventRead(ByteReader body) {
@@ -177,6 +180,11 @@ public final class ReadRequests {
             WindowStore store =
                     allWindows.getWindows(streamId, keyIndex).getColumns().getStore();
             store.prefetch(store.hashKey(key, 0, key.length));
+        }
+
+        @Override
+        public @Nullable VelocityException findRefusal(byte[] @Nullable [] stored, long asOf) {
+            return findKeyRefusal(allWindows.getSchema(), streamId, keyIndex);
         }
 
         @Override
