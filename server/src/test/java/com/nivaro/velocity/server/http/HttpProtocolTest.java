@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.config.SecurityConfig;
 import com.nivaro.velocity.server.metrics.MetricsRegistry;
@@ -223,6 +224,26 @@ class HttpProtocolTest {
 
     @Test
     void refusesAWriteWhoseFirstPartWaitedForABlockedThread() throws IOException, InterruptedException {
+        sendToBlockedThread(SHORT_WRITE.substring(0, SHORT_WRITE.length() - 1), 800);
+        http.send("}");
+
+        http.readResponse().requireProblem(429, "overloaded", "paused or busy");
+    }
+
+    /** The write follows once the node has read its socket, as one that a full receive queue held in the sender does. */
+    @Test
+    @ExpectedToFail(message = "the status of a write that waited in its sender")
+    void refusesAWriteThatWaitedInItsSenderForABlockedThread() throws IOException, InterruptedException {
+        sendToBlockedThread(RawHttpConnection.formatRequest("GET", "/healthz", ""), 2200);
+        http.readResponse().requireOk();
+        http.send(LONG_WRITE);
+
+        assertThat(http.readResponse().status())
+                .as("the status of a write that waited in its sender")
+                .isEqualTo(429);
+    }
+
+    private void sendToBlockedThread(String input, long blockedMillis) throws IOException, InterruptedException {
         // Connections are assigned to 1 to 4 threads in turn, so the twelfth after this one shares its thread.
         http.get("/healthz").requireOk();
         for (int index = 1; index < 12; index++) {
@@ -235,17 +256,18 @@ class HttpProtocolTest {
             try {
                 probe.send(RawHttpConnection.formatRequest("GET", "/readyz", ""));
                 InProcessCluster.waitUntil("the thread is blocked", readinessLock::hasQueuedThreads);
-                http.send(SHORT_WRITE.substring(0, SHORT_WRITE.length() - 1));
-                Thread.sleep(800);
+                http.send(input);
+                Thread.sleep(blockedMillis);
             } finally {
                 readinessLock.unlock();
             }
             probe.readResponse();
+            // Each answer follows a tick of the thread's PollClock, which then no longer shows the stall.
+            for (int index = 0; index < 4; index++) {
+                Thread.sleep(80);
+                probe.get("/healthz").requireOk();
+            }
         }
-        Thread.sleep(300);
-        http.send("}");
-
-        http.readResponse().requireProblem(429, "overloaded", "paused or busy");
     }
 
     @Test
