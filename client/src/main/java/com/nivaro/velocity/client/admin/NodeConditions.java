@@ -21,6 +21,9 @@ public record NodeConditions(int nodeId, Map<String, Long> counters) {
     /** Followed by the id of a node that shares a partition, and present while no input arrives from it. */
     public static final String UNREACHABLE_NODE_PREFIX = "unreachable_node_";
 
+    /** Followed by the node's own id, or by that of a peer with which it had a link in either direction in the last 5 s. */
+    public static final String RUNNING_NODE_PREFIX = "running_node_";
+
     /** Two zones alone support no cluster time if their clocks differ by a little more. */
     private static final long MAX_CLOCK_DIFFERENCE_MILLIS = 1_000;
 

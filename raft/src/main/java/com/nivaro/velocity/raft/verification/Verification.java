@@ -239,8 +239,9 @@ public final class Verification {
         }
         int sourceId = findCopySource();
         if (sourceId == NO_NODE && !listSlowHolders().isEmpty()) {
-            return "waiting for nodes %s, which are running but have not answered; check their disks and links"
-                    .formatted(listSlowHolders());
+            return ("waiting for nodes %s, which are running but have not answered; check their disks and links, "
+                            + "and that their `nodes` lists have the current address of node %s")
+                    .formatted(listSlowHolders(), context.nodeId);
         }
         List<Integer> longerLogIds = peers.entrySet().stream()
                 .filter(entry -> entry.getValue().latestPosition().isAfter(log.getLastPosition()))

@@ -10,6 +10,7 @@ import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.server.network.FrameHandler;
 import com.nivaro.velocity.server.network.NetworkContext;
 import com.nivaro.velocity.server.network.Sockets;
+import com.nivaro.velocity.server.network.peer.FailureDetector;
 import com.nivaro.velocity.server.network.peer.NodeHello;
 import com.nivaro.velocity.server.threads.FatalErrors;
 import com.nivaro.velocity.server.tls.NodeTls;
@@ -53,6 +54,7 @@ final class PeerLink {
     private final int shardIndex;
     private final NetworkContext context;
     private final Runnable disconnectionListener;
+    private final FailureDetector detector;
     private final Bootstrap bootstrap;
     private final ByteWriter buffer = new ByteWriter();
     private @Nullable Channel channel;
@@ -68,6 +70,7 @@ final class PeerLink {
         this.shardIndex = shardIndex;
         this.context = context;
         this.disconnectionListener = disconnectionListener;
+        detector = context.peerMonitor().getDetector(nodeId);
         bootstrap = new Bootstrap()
                 .group(loop)
                 .channel(NettyTransport.getChannelClass())
@@ -95,6 +98,8 @@ final class PeerLink {
     /** Sends or drops the buffer, reconnects if that is due, and returns the next deadline. */
     long flushLink(long nowNanos) {
         if (accepted && channel != null) {
+            // The peer runs while this link is open, even if its own link cannot reach this node.
+            detector.recordBytes();
             if (channel.bytesBeforeWritable() > MAX_QUEUED_BYTES) {
                 channel.close();
             } else if (!buffer.isEmpty()) {
@@ -179,6 +184,7 @@ final class PeerLink {
     }
 
     private void reportTlsFailure(String description) {
+        detector.recordBytes();
         context.peerMonitor().getRefusals().recordRefusal(SecurityProblems.UNTRUSTED_NODE_ID, nodeId);
         logRejection(description);
     }
@@ -225,6 +231,9 @@ final class PeerLink {
             // A node that was stopped or cut off at its removal gets no further map.
             if (NodeHello.reportsRemoval(exception, context.config().nodeId())) {
                 context.security().recordMembership(nodeId, false);
+            }
+            if (NodeHello.isRefusalByTarget(exception)) {
+                detector.recordBytes();
             }
             logRejection(String.valueOf(exception.getMessage()));
             retryDelayNanos = REJECTION_DELAY_NANOS;

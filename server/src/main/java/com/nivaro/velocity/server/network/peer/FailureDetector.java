@@ -56,7 +56,7 @@ public final class FailureDetector {
         return isConnected;
     }
 
-    /** Records a handshake or any part of a frame. Thread-safe. */
+    /** Records a handshake, an open outgoing link or any part of a frame. Thread-safe. */
     public void recordBytes() {
         if (!hasBytes) {
             hasBytes = true;

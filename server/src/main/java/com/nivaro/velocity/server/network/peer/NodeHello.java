@@ -24,6 +24,12 @@ public final class NodeHello {
     /** Has room for the restore tokens of the largest cluster. */
     public static final int MAX_FRAME_BYTES = 5 << 10;
 
+    private static final String REFUSAL_PREFIX = "refused: ";
+
+    // These texts are part of the protocol: their error code is also that of refusals by the expected node.
+    private static final String OTHER_CLUSTER_TEXT = "differ in cluster_id, partition_count or secret_file";
+    private static final String OTHER_NODE_TEXT = "at the address of node";
+
     private final NodeConfig config;
     private final byte[] fingerprint;
     private final ClusterView view;
@@ -80,13 +86,21 @@ public final class NodeHello {
         try {
             Responses.readHelloAnswer(answer);
         } catch (VelocityException refusal) {
-            throw new MalformedDataException("refused: " + refusal.getMessage());
+            throw new MalformedDataException(REFUSAL_PREFIX + refusal.getMessage());
         }
     }
 
     /** Returns whether {@code refusal}, from {@link #requireAcceptance}, says that {@code nodeId} has been removed. */
     public static boolean reportsRemoval(MalformedDataException refusal, int nodeId) {
         return String.valueOf(refusal.getMessage()).endsWith(describeRemoval(nodeId));
+    }
+
+    /** Returns whether {@code failure}, from {@link #requireAcceptance}, shows that the expected node is running. */
+    public static boolean isRefusalByTarget(MalformedDataException failure) {
+        String message = String.valueOf(failure.getMessage());
+        return message.startsWith(REFUSAL_PREFIX)
+                && !message.contains(OTHER_CLUSTER_TEXT)
+                && !message.contains(OTHER_NODE_TEXT);
     }
 
     /** The text is part of the protocol: its error code is also that for a node that has not been added yet. */
@@ -107,14 +121,12 @@ public final class NodeHello {
         if (!Arrays.equals(frame.readSizedBytes(), fingerprint)) {
             throw new VelocityException(
                     ErrorCode.INCOMPATIBLE,
-                    "nodes %s and %s differ in cluster_id, partition_count or secret_file"
-                            .formatted(senderId, config.nodeId()));
+                    "nodes %s and %s %s".formatted(senderId, config.nodeId(), OTHER_CLUSTER_TEXT));
         }
         if (targetId != config.nodeId() || senderId == targetId) {
             throw new VelocityException(
                     ErrorCode.INCOMPATIBLE,
-                    "node %s expected node %s at the address of node %s"
-                            .formatted(senderId, targetId, config.nodeId()));
+                    "node %s expected node %s %s %s".formatted(senderId, targetId, OTHER_NODE_TEXT, config.nodeId()));
         }
         return senderId;
     }

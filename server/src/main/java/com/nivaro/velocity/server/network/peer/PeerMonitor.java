@@ -53,8 +53,11 @@ public final class PeerMonitor {
         refusals.addCounters(counters);
     }
 
-    /** Adds a counter for each node that shares a partition with {@code nodeId}, and has fallen silent. Thread-safe. */
+    /** Adds a counter for each running node, and for each silent one that shares a partition with {@code nodeId}. Thread-safe. */
     public void addLinkCounters(ClusterLayout layout, int nodeId, Map<String, Long> counters) {
+        layout.getNodes().stream()
+                .filter(node -> node.id() == nodeId || getDetector(node.id()).hasRecentBytes())
+                .forEach(node -> counters.put(NodeConditions.RUNNING_NODE_PREFIX + node.id(), 1L));
         layout.getPartitions(nodeId, 0, 1).stream()
                 .flatMap(partition -> layout.getHolders(partition).stream())
                 .filter(peer -> peer.id() != nodeId && !getDetector(peer.id()).isConnected())

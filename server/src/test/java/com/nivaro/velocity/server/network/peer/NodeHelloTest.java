@@ -7,6 +7,7 @@ import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.server.InProcessCluster;
@@ -35,6 +36,19 @@ final class NodeHelloTest {
             assertThatThrownBy(() -> verifySender(createHello(cluster, 2, textOnly), receiver))
                     .hasMessageContaining("schema that they first started with");
         }
+    }
+
+    /** The texts are those of release 0.2.0. */
+    @ParameterizedTest
+    @CsvSource({
+        "'refused: the sender claims to be node 1 on 127.0.0.1, but its certificate is for another host',true",
+        "'refused: nodes 1 and 3 differ in cluster_id, partition_count or secret_file',false",
+        "'refused: node 1 expected node 3 at the address of node 2',false",
+        "'invalid frame length',false"
+    })
+    void distinguishesARefusalByTheTargetFromAnotherProcessAtItsAddress(String message, boolean isTarget) {
+        assertThat(NodeHello.isRefusalByTarget(new MalformedDataException(message)))
+                .isEqualTo(isTarget);
     }
 
     @ParameterizedTest

@@ -1,0 +1,54 @@
+package com.nivaro.velocity.cli.admin;
+
+import com.nivaro.velocity.client.ClusterStatus.Node;
+import com.nivaro.velocity.client.admin.NodeConditions;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.util.List;
+
+/**
+ * Keeps {@code accept-data-loss} from giving up a survivor that only the command or a third node can reach. See
+ * {@code journal/reachable-survivor-given-up.md}.
+ */
+final class SurvivorCheck {
+    private SurvivorCheck() {}
+
+    /** Throws {@link ErrorCode#NO_QUORUM} if {@code nodeId} may lack input from a running holder of one of its groups. */
+    static void requireConnectedSurvivors(ClusterLayout layout, List<Node> nodes, int nodeId) {
+        Node target = nodes.stream()
+                .filter(node -> node.id() == nodeId)
+                .findFirst()
+                .orElseThrow(() -> new VelocityException(
+                        ErrorCode.INVALID_INPUT, "node id=%s is not in the cluster".formatted(nodeId)));
+        if (!target.reachable()) {
+            throw new VelocityException(
+                    ErrorCode.NO_QUORUM, "node %s is unreachable at %s".formatted(nodeId, target.address()));
+        }
+        List<Integer> survivorIds = nodes.stream()
+                .filter(peer -> peer.reachable() || nodes.stream().anyMatch(node -> reportsRunning(node, peer.id())))
+                .map(Node::id)
+                .filter(peerId -> lacksInput(target, peerId))
+                .filter(peerId -> layout.streamGroups()
+                        .anyMatch(group -> layout.hasReplica(group, nodeId) && layout.hasReplica(group, peerId)))
+                .toList();
+        if (!survivorIds.isEmpty()) {
+            throw new VelocityException(
+                    ErrorCode.NO_QUORUM,
+                    ("nodes %s are running and may have acknowledged writes, but node %s gets no input from them;"
+                                    + " repair the link, or correct the addresses in their `nodes` lists and restart them,"
+                                    + " or stop them to give up their writes")
+                            .formatted(survivorIds, nodeId));
+        }
+    }
+
+    /** A node of release 0.2.0 has neither counter, not even for itself. */
+    private static boolean lacksInput(Node node, int peerId) {
+        return node.counters().containsKey(NodeConditions.UNREACHABLE_NODE_PREFIX + peerId)
+                || (reportsRunning(node, node.id()) && !reportsRunning(node, peerId));
+    }
+
+    private static boolean reportsRunning(Node node, int peerId) {
+        return node.counters().containsKey(NodeConditions.RUNNING_NODE_PREFIX + peerId);
+    }
+}
