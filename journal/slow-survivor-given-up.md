@@ -23,5 +23,18 @@ and after two moves. With prompt answers, none lost an entry that a running hold
 It found a hang. If the best log preceded a completed move, its replica waited forever to compare generations with the deleted one, and the others reported `verifying` without naming the command. They now name it;
 `namesTheCommandIfTheOnlyLogIsFromBeforeACompletedMove` failed before. Such a partition can need all three zones to run, because the old log does not list the new voter.
 
-**Open.** If the best log precedes completed moves in two zones, only one of its voters still exists, and the partition elects no owner after the command. It gives no wrong answer; restore a backup, or empty that disk too.
-A fix must replace the log's voters by those of the map without a quorum, which needs a model of accepted data loss, and has not been built. `SlowSurvivorTest.continuesFromALogThatPrecedesMovesInTwoZones` is expected to fail.
+## Moves in two zones
+
+**Symptom.** If the best log preceded completed moves in two zones, the partition elected no owner after the command.
+
+**Cause.** Only one of the log's voters still existed, and the other holders took themselves for learners.
+
+**Fix.** After the command, the map's first voter copies the best log, and starts a new timeline. Once every holder has answered in that epoch, unverified and without a better log, it appends the map's voters.
+The others copy that entry, and verification continues as usual. The answers equal a unanimous election: no holder has campaigned in that epoch, earlier epochs commit nothing more, and a later owner's log supersedes the entry.
+A first attempt appended without that round. Its entry could outrank the writes of an owner that was elected after the last answer.
+
+**Tests.** `SlowSurvivorTest.continuesFromALogThatPrecedesMovesInTwoZones` failed before, and `keepsTheWritesOfAnOwnerThatWasElectedAfterItsLastAnswer` failed with the first attempt.
+On real processes, the metadata group had no owner before the fix; after it, the cluster was healthy with 20 of 20 charges. The model has no accepted data loss, and so does not cover this rule.
+
+**Cost.** Every holder must run, if only with an empty directory, and status names the missing ones. The replacement also waits while a holder is verified, as after an earlier command that gave this log up;
+the command on the other holders then does not help, and that log's disk must be emptied.

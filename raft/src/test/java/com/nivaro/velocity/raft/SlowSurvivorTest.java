@@ -2,13 +2,14 @@ package com.nivaro.velocity.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
+import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.raft.context.RaftOptions;
 import com.nivaro.velocity.raft.log.RecoveredLog;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.raft.message.Message;
 import com.nivaro.velocity.raft.quorum.Member;
 import com.nivaro.velocity.raft.quorum.Membership;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,7 +78,6 @@ class SlowSurvivorTest {
     }
 
     @Test
-    @ExpectedToFail(message = "the owner after two forgotten moves")
     void continuesFromALogThatPrecedesMovesInTwoZones() {
         TestGroup moved = new TestGroup(RaftOptions.DEFAULTS, "a", "b", "c", "c", "b");
         moved.commitValue(1);
@@ -97,6 +97,66 @@ class SlowSurvivorTest {
         moved.runForMillis(5_000);
 
         assertThat(moved.findOwner()).as("the owner after two forgotten moves").isPresent();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0", "1", "2"})
+    void replacesDeletedVotersOnlyAfterTheCommandAndWithEveryHolder(int survivorIndex) {
+        TestGroup moved = startGroupAfterTwoMoves(survivorIndex);
+        moved.runForMillis(3_000);
+        assertThat(moved.getReplica(4).getProblem()).contains("accept-data-loss");
+        long epoch = moved.getReplica(1).getEpoch();
+
+        moved.isolateNode(4);
+        moved.runForMillis(2_000);
+        moved.nodes.forEach(node -> node.replica.acceptDataLoss());
+        moved.runForMillis(3_000);
+        assertThat(moved.getReplica(1).getEpoch()).isEqualTo(epoch).isLessThan(Timelines.EPOCHS_PER_TIMELINE);
+        assertThat(moved.getReplica(1).getProblem()).contains("waiting for nodes [4]");
+
+        moved.healLinks();
+        moved.commitValue(2);
+        assertThat(moved.waitForOwner().appliedValues).containsExactly(1, 2);
+        assertThat(moved.waitForOwner().replica.getVoterIds()).containsExactlyInAnyOrder(1, 4, 5);
+    }
+
+    @Test
+    void keepsTheWritesOfAnOwnerThatWasElectedAfterItsLastAnswer() {
+        TestGroup moved = startGroupAfterTwoMoves(0);
+        moved.isMessageLost = (_, message) -> message instanceof Message.VoteRequest;
+        moved.isolateNode(1);
+        moved.nodes.subList(3, 5).forEach(node -> node.replica.acceptDataLoss());
+        moved.runForMillis(2_000);
+        moved.healLinks();
+        moved.runForMillis(2_000);
+
+        moved.isolateNode(1);
+        moved.getReplica(1).acceptDataLoss();
+        moved.isMessageLost = (_, _) -> false;
+        moved.commitValue(2);
+        moved.healLinks();
+        moved.runForMillis(2_000);
+
+        moved.commitValue(3);
+        assertThat(moved.waitForOwner().appliedValues).containsExactly(2, 3);
+    }
+
+    /** Node 1 has the value 1 and the voters 1 to 3. The map's voters are node 1, at {@code survivorIndex}, and the empty nodes 4 and 5. */
+    private static TestGroup startGroupAfterTwoMoves(int survivorIndex) {
+        TestGroup moved = new TestGroup(RaftOptions.DEFAULTS, "a", "b", "c", "c", "b");
+        // A new target version puts the voters into the log.
+        Membership initial = moved.membership;
+        var logged = new Membership(initial.voters(), 0, initial.voters(), 1, initial.holderIds(), 1);
+        moved.nodes.forEach(node -> node.replica.setMembership(logged));
+        moved.commitValue(1);
+        moved.waitUntil(() -> moved.getReplica(1).getCompletedTargetVersion() == 1);
+        moved.nodes.subList(1, 3).forEach(node -> node.isRunning = false);
+        List<Member> voters = new ArrayList<>(List.of(new Member(5, "b"), new Member(4, "c")));
+        voters.add(survivorIndex, new Member(1, "a"));
+        moved.membership = new Membership(voters, 9, voters, 9, List.of(1, 5, 4), 1);
+        moved.getNode(1).reboot();
+        moved.nodes.subList(3, 5).forEach(TestNode::startWithEmptyDisk);
+        return moved;
     }
 
     private void acceptLossWhileAnswersAreDelayed(int survivorId, boolean hasAnswered) {

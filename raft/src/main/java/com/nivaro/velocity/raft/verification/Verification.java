@@ -4,11 +4,14 @@ import static com.nivaro.velocity.protocol.NodeAddress.NO_NODE;
 
 import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.raft.context.ReplicaContext;
+import com.nivaro.velocity.raft.log.ConfigurationEntries;
 import com.nivaro.velocity.raft.log.HardState;
+import com.nivaro.velocity.raft.log.LogEntry;
 import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.log.RaftLog;
 import com.nivaro.velocity.raft.message.Message.VerifyRequest;
 import com.nivaro.velocity.raft.message.Message.VerifyResponse;
+import com.nivaro.velocity.raft.quorum.Configuration;
 import com.nivaro.velocity.raft.quorum.Membership;
 import java.util.Collection;
 import java.util.List;
@@ -51,6 +54,7 @@ public final class Verification {
 
     private long completedVersion;
     private long fenceEpoch;
+    private long replacementEpoch;
     private long reachedEpoch;
     private long retransmitNanos;
     private long proofStartNanos;
@@ -75,6 +79,7 @@ public final class Verification {
         awaitedHolderIds.clear();
         learnerTarget = null;
         fenceEpoch = 0;
+        replacementEpoch = 0;
         proofStartNanos = context.activeNanos;
         retransmitNanos = context.activeNanos;
         isDataLossAccepted &= !isProven;
@@ -201,9 +206,11 @@ public final class Verification {
         }
         if (learnerTarget != null && !learnerTarget.isAfter(log.getDurablePosition())) {
             completeProof(context.getEpoch());
+        } else if (isDataLossAccepted && hasDeletedMajority()) {
+            replaceVoters();
         } else if (hasVoterProof()) {
             if (fenceEpoch == 0 && context.getEpoch() > 0 && mayHaveOtherCandidates()) {
-                startFence();
+                startFence(context.getEpoch() + 1);
             } else if (listVoterAnswers().stream().allMatch(answer -> answer.epoch() >= fenceEpoch)) {
                 // If entries may be lost, a new timeline skips the epochs that only silent or lost voters have seen.
                 boolean mayHaveLostEntries = !listSilentVoters().isEmpty()
@@ -231,6 +238,17 @@ public final class Verification {
         }
         if (findCopySource() == NO_NODE && peers.values().stream().anyMatch(this::wouldLoseDetachedEntries)) {
             return describeDetachedLog();
+        }
+        if (hasDeletedMajority() && canReplaceVoters()) {
+            return ("the best remaining log precedes completed moves, so acknowledged writes may be lost; "
+                            + "run %s on each of the nodes %s to continue from it")
+                    .formatted(COMMAND, context.getMembership().holderIds());
+        }
+        if (hasDeletedMajority()
+                && isDataLossAccepted
+                && !listUnansweringHolders().isEmpty()) {
+            return "this log precedes completed moves; waiting for nodes %s, which must run, even with an empty directory"
+                    .formatted(listUnansweringHolders());
         }
         if (context.getOwnMask() == 0) {
             return context.getOwnerNodeId() == NO_NODE
@@ -317,6 +335,50 @@ public final class Verification {
         context.saveHardState(new HardState(epoch, context.nodeId, false));
     }
 
+    /** Returns whether completed moves have deleted so many voters of this log that the others cannot elect an owner. */
+    private boolean hasDeletedMajority() {
+        Configuration configuration = context.getConfiguration();
+        return isSuperseded()
+                && !configuration.isMajority(context.getMembership().holderIds().stream()
+                        .mapToInt(configuration::getMask)
+                        .sum());
+    }
+
+    /** Returns whether every holder answers, has no better log, and is unverified, and so is no candidate. */
+    private boolean canReplaceVoters() {
+        return completedVersion <= context.getMembership().completedVersion()
+                && !context.checkpoints.isFetching()
+                && listUnansweringHolders().isEmpty()
+                && peers.values().stream()
+                        .noneMatch(peer -> peer.answer().hasFlag(VerifyResponse.VERIFIED)
+                                || peer.latestPosition().isAfter(log.getDurablePosition()));
+    }
+
+    /**
+     * Appends the map's voters in a new timeline, on the first of them only. All holders first answer in that epoch, which
+     * equals a unanimous election: no earlier epoch commits any more, and a later owner's log supersedes the entry.
+     */
+    private void replaceVoters() {
+        Membership membership = context.getMembership();
+        if (membership.voters().getFirst().nodeId() != context.nodeId || !hasEnoughAnswers() || !canReplaceVoters()) {
+            return;
+        }
+        if (replacementEpoch == 0 || replacementEpoch != context.getEpoch()) {
+            replacementEpoch = Math.max(context.getEpoch(), reachedEpoch) + Timelines.EPOCHS_PER_TIMELINE;
+            startFence(replacementEpoch);
+        } else if (peers.values().stream().allMatch(peer -> peer.answer().epoch() == replacementEpoch)) {
+            var configuration = new Configuration(membership.completedVersion(), membership.voters(), List.of());
+            log.append(new LogEntry(
+                    log.getLastIndex() + 1, replacementEpoch, ConfigurationEntries.encodePayload(configuration)));
+        }
+    }
+
+    private List<Integer> listUnansweringHolders() {
+        return context.getMembership().holderIds().stream()
+                .filter(nodeId -> nodeId != context.nodeId && !isAnswering(nodeId))
+                .toList();
+    }
+
     private boolean hasVoterProof() {
         LogPosition durable = log.getDurablePosition();
         return context.getOwnMask() != 0
@@ -345,11 +407,11 @@ public final class Verification {
     }
 
     /**
-     * Asks again in the next epoch, the last in which this replica can have voted. A voter that answers in it accepts
+     * Asks again in {@code epoch}, at least the last in which this replica can have voted. A voter that answers in it accepts
      * no entry of an earlier epoch, so no forgotten acknowledgement can still complete a quorum.
      */
-    private void startFence() {
-        fenceEpoch = context.getEpoch() + 1;
+    private void startFence(long epoch) {
+        fenceEpoch = epoch;
         retransmitNanos = context.activeNanos;
         context.saveHardState(context.getHardState().withEpoch(fenceEpoch));
     }
