@@ -32,6 +32,11 @@ final class BindingRenewal {
         };
         String unquotedKey = IdempotencyKeys.removeQuotes(key);
         return DecisionCalls.findBinding(call, key, ReadOptions.DEFAULTS).thenCompose(binding -> {
+            if (!key.equals(unquotedKey) && LostQuotedBindingCheck.isNeeded(binding)) {
+                return LostQuotedBindingCheck.hasKeptOutcome(binder.apply(key))
+                        .thenCompose(
+                                isKept -> isKept ? CompletableFuture.completedFuture(true) : binder.apply(unquotedKey));
+            }
             if (!binding.keyPartition().equals(Optional.of(keyPartition))) {
                 return binder.apply(unquotedKey);
             }

@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Decisions, key state and outcome lookups. */
@@ -69,10 +70,9 @@ final class DecisionCalls {
         }
         return findStoredSpelling(call, stream, givenKey, ReadOptions.DEFAULTS)
                 .thenCompose(spelling -> spelling.needsQuotedCheck
-                        ? checkLostQuotedBinding(call, stream, request).thenApply(checked -> spelling)
-                        : CompletableFuture.completedFuture(spelling))
+                        ? checkLostQuotedBinding(call, stream, request)
+                        : CompletableFuture.completedFuture(spelling.key))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(translateLookupFailure(failure)))
-                .thenApply(Spelling::key)
                 .thenCompose(boundKey -> {
                     if (!boundKey.equals(unquotedKey)) {
                         EncodedDecision quoted = encodeDecision(call, stream, request, boundKey);
@@ -90,14 +90,21 @@ final class DecisionCalls {
                 });
     }
 
-    private static CompletableFuture<?> checkLostQuotedBinding(Call call, StreamCodec stream, DecisionRequest request) {
+    /** Returns the spelling to send. */
+    private static CompletableFuture<String> checkLostQuotedBinding(
+            Call call, StreamCodec stream, DecisionRequest request) {
         String key = request.getIdempotencyKey();
+        String unquotedKey = IdempotencyKeys.removeQuotes(key);
         EncodedDecision quoted = encodeDecision(call, stream, request, IdempotencyKeys.addQuotes(key));
-        return LostQuotedBindingCheck.checkKey(
-                call,
-                IdempotencyKeys.removeQuotes(key),
-                () -> call.submitWrite(
-                        FrameType.BIND, quoted.bindingPartition, quoted.body, (answer, partition, nodeId) -> true));
+        Supplier<CompletableFuture<?>> quotedBinder = () -> call.submitWrite(
+                FrameType.BIND, quoted.bindingPartition, quoted.body, (answer, partition, nodeId) -> true);
+        CompletableFuture<Boolean> hasKeptOutcome = key.equals(unquotedKey)
+                ? CompletableFuture.completedFuture(false)
+                : LostQuotedBindingCheck.hasKeptOutcome(quotedBinder.get());
+        return hasKeptOutcome.thenCompose(isKept -> isKept
+                ? CompletableFuture.completedFuture(key)
+                : LostQuotedBindingCheck.checkKey(call, unquotedKey, quotedBinder)
+                        .thenApply(checked -> unquotedKey));
     }
 
     /** {@code POSITION_NOT_REACHED} is an error of reads, which says nothing about a decision's effect. */
@@ -182,7 +189,11 @@ final class DecisionCalls {
         stream.getDecisionIndex(decisionName);
         CompletableFuture<Optional<DecisionResult>> stored = needsLookup(stream, idempotencyKey)
                 ? findStoredSpelling(call, stream, idempotencyKey, options)
-                        .thenCompose(spelling -> findStoredOutcome(call, stream, spelling, options))
+                        .thenCompose(spelling -> findStoredOutcome(
+                                call,
+                                stream,
+                                spelling.mayHaveLostQuotedBinding ? new Spelling(idempotencyKey, true) : spelling,
+                                options))
                 : findStoredOutcome(call, stream, new Spelling(idempotencyKey, false), options);
         return stored.thenApply(
                 found -> found.filter(outcome -> outcome.decision().equals(decisionName)));
@@ -263,7 +274,11 @@ final class DecisionCalls {
                         .thenCompose(outcome -> outcome.isEmpty()
                                         && (binding.mayFollowLoss() || spelling.mayHaveLostQuotedBinding)
                                 ? searchAllPartitions(call, outcomeReader)
-                                        .thenApply(outcomes -> outcomes.stream().findFirst())
+                                        .thenApply(outcomes -> outcomes.stream()
+                                                .filter(kept ->
+                                                        kept.idempotencyKey().equals(spelling.key))
+                                                .findFirst()
+                                                .or(() -> outcomes.stream().findFirst()))
                                 : CompletableFuture.completedFuture(outcome)));
     }
 

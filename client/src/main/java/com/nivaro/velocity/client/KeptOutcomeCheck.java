@@ -15,6 +15,7 @@ import com.nivaro.velocity.protocol.input.IdempotencyKeys;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Replaces a binding that accepted data loss may have taken by the outcomes of its idempotency key, which can be in any
@@ -43,7 +44,7 @@ final class KeptOutcomeCheck {
         DecisionIdentity decision = DecisionIdentity.read(new ByteReader(body));
         return mayHaveLostBinding(call, decision.idempotencyKey, barrier)
                 .thenCompose(mayBeLost -> mayBeLost
-                        ? findOutcomes(call, decision.idempotencyKey)
+                        ? findOutcomesOfBothSpellings(call, decision.idempotencyKey)
                         : CompletableFuture.completedFuture(List.of()))
                 .thenApply(outcomes -> {
                     Optional<Position> position = outcomes.stream()
@@ -80,6 +81,16 @@ final class KeptOutcomeCheck {
                             .thenCombine(mayHaveLostQuoted, (barrierResult, quotedResult) -> true)
                     : mayHaveLostQuoted;
         });
+    }
+
+    /** A partition returns one outcome, so that of a quoted {@code key} can hide another target's unquoted one. */
+    private static CompletableFuture<List<KeptOutcome>> findOutcomesOfBothSpellings(Call call, String key) {
+        return findOutcomes(call, key)
+                .thenCompose(outcomes -> outcomes.isEmpty() || !IdempotencyKeys.isQuoted(key)
+                        ? CompletableFuture.completedFuture(outcomes)
+                        : findOutcomes(call, IdempotencyKeys.removeQuotes(key))
+                                .thenApply(unquoted -> Stream.concat(outcomes.stream(), unquoted.stream())
+                                        .toList()));
     }
 
     /** The query names no stream, so it finds the outcomes of all. */

@@ -19,6 +19,20 @@ final class LostQuotedBindingCheck {
         return quotedBinding.keyPartition().isEmpty() && quotedBinding.mayFollowLoss() && quotedBinding.isSecondLevel();
     }
 
+    /**
+     * Returns whether the request's own target has an outcome. Its retry then needs no binding of the unquoted spelling,
+     * which release 0.1.0 may have used for another target.
+     */
+    static CompletableFuture<Boolean> hasKeptOutcome(CompletableFuture<?> quotedBinding) {
+        return quotedBinding
+                .thenApply(answer -> true)
+                .exceptionallyCompose(failure -> Futures.unwrapFailure(failure) instanceof VelocityException refusal
+                                && (refusal.getCode() == ErrorCode.INVALID_INPUT
+                                        || refusal.getCode() == ErrorCode.IDENTITY_CONFLICT)
+                        ? CompletableFuture.completedFuture(false)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
     /** Fails with {@link ErrorCode#IDENTITY_CONFLICT} if {@code unquotedKey} is unbound, and has an outcome for another target. */
     static CompletableFuture<Boolean> checkKey(
             Call call, String unquotedKey, Supplier<CompletableFuture<?>> quotedBinder) {

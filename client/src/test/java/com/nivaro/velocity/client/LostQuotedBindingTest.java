@@ -1,0 +1,147 @@
+package com.nivaro.velocity.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nivaro.velocity.client.internal.call.FencingBarrier;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.MonotonicClock;
+import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.Timelines;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Release 0.1.0 has decided each spelling of a key for its own card. Both outcomes are kept, and both bindings are lost. */
+class LostQuotedBindingTest extends FakeClusterFixture {
+    private static final String QUOTED_KEY = "\"r1\"";
+    private static final Duration RENEWAL_TIMEOUT = Duration.ofMinutes(1);
+
+    @BeforeEach
+    void setHandler() {
+        cluster.handler = this::answerRequest;
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {QUOTED_KEY, "r1"})
+    void replaysTheOutcomeOfTheGivenSpelling(String key) {
+        assertThat(client.decide(STREAM, createRefund(key, getCard(key))).idempotencyKey())
+                .isEqualTo(key);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {QUOTED_KEY, "r1"})
+    void findsTheOutcomeOfTheGivenSpelling(String key) {
+        assertThat(client.findOutcome(STREAM, "refund", key).map(DecisionResult::key))
+                .contains(getCard(key));
+    }
+
+    @Test
+    void renewsNoUnquotedBindingForAKeptOutcome() {
+        assertThat(renewQuotedBinding(getCard(QUOTED_KEY))).succeedsWithin(RENEWAL_TIMEOUT);
+    }
+
+    @Test
+    void refusesAThirdCard() {
+        assertFailure(client.decideAsync(STREAM, createRefund(QUOTED_KEY, findCard(2))), ErrorCode.IDENTITY_CONFLICT);
+        assertFailure(renewQuotedBinding(findCard(2)), ErrorCode.IDENTITY_CONFLICT);
+    }
+
+    @Test
+    void findsTheUnquotedOutcomeInAPartitionThatHasBoth() {
+        cluster.handler = request -> {
+            if (request.type() == FrameType.FENCE_DECISIONS) {
+                request.answer(writer -> {});
+            } else if (request.type() == FrameType.READ_OUTCOME && request.partition() == 0) {
+                request.answerRead(writer -> writeOutcome(writer, PackedText.read(openAtKey(request))));
+            } else {
+                answerRequest(request);
+            }
+        };
+        byte[] body = writeIdentity(new ByteWriter(), QUOTED_KEY, getCard("r1")).toByteArray();
+
+        assertThat(new RequestRouter(client)
+                        .checkKeptOutcomes(
+                                body, new FencingBarrier(), 0, MonotonicClock.nanoTime() + RENEWAL_TIMEOUT.toNanos()))
+                .succeedsWithin(RENEWAL_TIMEOUT)
+                .matches(Optional::isPresent);
+    }
+
+    private static DecisionRequest createRefund(String key, String card) {
+        return DecisionRequest.of("refund", key, card).withEventId("e1").with("amount", 5);
+    }
+
+    private CompletableFuture<?> renewQuotedBinding(String card) {
+        ByteWriter body = writeIdentity(new ByteWriter(), QUOTED_KEY, card);
+        return new RequestRouter(client)
+                .renewBinding(
+                        body.toByteArray(),
+                        cluster.layout.findPartition(card),
+                        0,
+                        MonotonicClock.nanoTime() + RENEWAL_TIMEOUT.toNanos());
+    }
+
+    private String getCard(String key) {
+        return findCard(key.equals(QUOTED_KEY) ? 1 : 0);
+    }
+
+    private static ByteReader openAtKey(FakeRequest request) {
+        // Two zeros precede the key: the bounds of a read, or the stream and the decision.
+        ByteReader body = new ByteReader(request.body());
+        body.skipBytes(2);
+        return body;
+    }
+
+    private void answerRequest(FakeRequest request) {
+        ByteReader body = openAtKey(request);
+        String key = PackedText.read(body);
+        String storedKey = request.partition() == 1 ? QUOTED_KEY : "r1";
+        if (request.type() == FrameType.READ_BINDING) {
+            request.answerRead(
+                    Timelines.EPOCHS_PER_TIMELINE,
+                    writer -> writer.writeBoolean(false).writeBoolean(true));
+        } else if (request.type() == FrameType.READ_OUTCOME) {
+            request.answerRead(
+                    request.partition() > 1
+                            ? writer -> writer.writeBoolean(false)
+                            : writer -> writeOutcome(writer, storedKey));
+        } else if (!List.of(getCard(key), getCard("r1")).contains(PackedText.read(body))) {
+            request.refuse(ErrorCode.IDENTITY_CONFLICT);
+        } else if (request.type() == FrameType.BIND) {
+            request.answer(writer -> writer.writeVarLong(1).writeVarLong(1));
+        } else {
+            request.answer(writer -> writeOutcome(writer, storedKey));
+        }
+    }
+
+    private static ByteWriter writeIdentity(ByteWriter writer, String key, String card) {
+        PackedText.write(writer.writeVarLong(0).writeVarLong(0), key);
+        PackedText.write(writer, card);
+        return writer.writeBoolean(false);
+    }
+
+    private void writeOutcome(ByteWriter writer, String key) {
+        int bodyPrefix = writer.writeBoolean(true)
+                .writeVarLong(1)
+                .writeVarLong(6)
+                .writeVarLong(6)
+                .beginLengthPrefix();
+        writeIdentity(writer, key, getCard(key))
+                .writeVarLong(0)
+                .writeSignedVarLong(5)
+                .endLengthPrefix(bodyPrefix);
+        int valuesPrefix = writer.writeBoolean(true)
+                .writeString("")
+                .writeBytes(new byte[16])
+                .beginLengthPrefix();
+        writer.writeVarLong(8).writeSignedVarLong(5).endLengthPrefix(valuesPrefix);
+        writer.writeInt(0);
+    }
+}
