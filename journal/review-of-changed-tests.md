@@ -110,7 +110,7 @@ After that review, `ScalingTest` went back to its single call of `safe-to-stop`,
 
 ## Sixth review
 
-Another model read every edit of the tests, `simulator`, `testkit` and the alert tests from `266e61b6` to `4287fc61`. It wrote only the repairs, which add assertions and have no independent review.
+Another model read every edit of the tests, `simulator`, `testkit` and the alert tests from `266e61b6` to `e5effb96`. It wrote only the repairs, which add assertions and have no independent review.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -122,6 +122,8 @@ Another model read every edit of the tests, `simulator`, `testkit` and the alert
 | `RemovedNodeTest`, `RestoredStartTest` | No longer expected to fail; more cases and assertions | Stricter. The latter keeps its timeout of 15 s for a wait of 10 s, which took 10.6 s on two CPUs |
 | `OutdatedMapTest`, `WindowProbesTest`, `PartialReadTest` | No longer expected to fail | Same steps and assertions |
 | `ScalingTest`, `TestReplica`, `ClockScenariosTest` | No retry; more assertions | Stricter |
+| `InProcessCluster.waitForMoves` | Also waits for the planned version of the metadata | Stricter |
 | `ReleasedDataTest`, `IncarnationTest`, `DivergenceTest`, `HttpProtocolTest`, `NodeHelloTest`, `MetadataLossTest`, `LocalAuthority` and the other fixtures | Moved code, new signatures or cases | As strict |
 
-Every new test asserts a result. Two were repaired: `ScrubTest` took a late status for a report of no damage, and a retry loop of `MetadataLossTest` had no timeout.
+Every new test asserts a result. Three were repaired: `ScrubTest` took a late status for a report of no damage, and a loop each in `MetadataLossTest` and `ConsumerLoopTest` had no timeout.
+`ConcurrentBackupsTest` depends on a race, and also passes with fewer than its five conflicts; three of three runs had five.

@@ -54,6 +54,7 @@ import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -268,6 +269,7 @@ final class ConsumerLoopTest {
     }
 
     @Test
+    @Timeout(120)
     void renewsNoRegistrationThatADataLossHasErased() throws InterruptedException {
         commitRecord();
         loseRecordWithAddedField();
