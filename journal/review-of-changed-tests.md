@@ -110,7 +110,7 @@ After that review, `ScalingTest` went back to its single call of `safe-to-stop`,
 
 ## Sixth review
 
-Another model read every edit of the tests, `simulator`, `testkit` and the alert tests from `266e61b6` to `e5effb96`. It wrote only the repairs, which add assertions and have no independent review.
+Another model read every edit of the tests, `simulator`, `testkit` and the alert tests from `266e61b6` to `dc2d0245`. It wrote only the repairs, which add assertions and have no independent review.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -120,7 +120,7 @@ Another model read every edit of the tests, `simulator`, `testkit` and the alert
 | `DecisionAcrossLossTest` | The expected failure is replaced by a test that sends a fence | Intended, same promise: the search cannot miss a logged decision. `KeptOutcomeCheckTest` and `MetadataLossTest` require that a node sends the fence. At the first feature level the old issue remains, without a test of its own |
 | `SchemaHistoryTest` | The expected failure required the old hashes; its replacement requires a refusal | Intended, same promise: no other decision ids, unless the operator allows them |
 | `RemovedNodeTest`, `RestoredStartTest` | No longer expected to fail; more cases and assertions | Stricter. The latter keeps its timeout of 15 s for a wait of 10 s, which took 10.6 s on two CPUs |
-| `OutdatedMapTest`, `WindowProbesTest`, `PartialReadTest` | No longer expected to fail | Same steps and assertions |
+| `OutdatedMapTest`, `WindowProbesTest`, `PartialReadTest`, `SlowSurvivorTest` | No longer expected to fail | Same steps and assertions |
 | `ScalingTest`, `TestReplica`, `ClockScenariosTest` | No retry; more assertions | Stricter |
 | `InProcessCluster.waitForMoves` | Also waits for the planned version of the metadata | Stricter |
 | `ReleasedDataTest`, `IncarnationTest`, `DivergenceTest`, `HttpProtocolTest`, `NodeHelloTest`, `MetadataLossTest`, `LocalAuthority` and the other fixtures | Moved code, new signatures or cases | As strict |
