@@ -38,3 +38,4 @@ On real processes, the metadata group had no owner before the fix; after it, the
 
 **Cost.** Every holder must run, if only with an empty directory, and status names the missing ones. The replacement also waits while a holder is verified, as after an earlier command that gave this log up;
 the command on the other holders then does not help, and that log's disk must be emptied.
+`SlowSurvivorTest.electsAnOwnerIfAnEarlierCommandLeftAHolderVerified` shows this open case, and is marked `@ExpectedToFail`.

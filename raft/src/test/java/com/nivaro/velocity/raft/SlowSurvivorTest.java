@@ -2,6 +2,7 @@ package com.nivaro.velocity.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.raft.context.RaftOptions;
 import com.nivaro.velocity.raft.log.RecoveredLog;
@@ -139,6 +140,28 @@ class SlowSurvivorTest {
 
         moved.commitValue(3);
         assertThat(moved.waitForOwner().appliedValues).containsExactly(2, 3);
+    }
+
+    @Test
+    @ExpectedToFail(message = "the owner after the command with a verified holder")
+    void electsAnOwnerIfAnEarlierCommandLeftAHolderVerified() {
+        TestGroup moved = startGroupAfterTwoMoves(0);
+        // The first command gives up the log of node 1. Nodes 4 and 5 become verified, but elect no owner.
+        moved.isMessageLost = (_, message) -> message instanceof Message.VoteRequest;
+        moved.isolateNode(1);
+        moved.nodes.subList(3, 5).forEach(node -> node.replica.acceptDataLoss());
+        moved.waitUntil(() -> moved.getNode(4).isMarkedVerified && moved.getNode(5).isMarkedVerified);
+
+        moved.getNode(5).startWithEmptyDisk();
+        moved.healLinks();
+        moved.isMessageLost = (_, _) -> false;
+        moved.runForMillis(2_000);
+        moved.membership.holderIds().forEach(nodeId -> moved.getReplica(nodeId).acceptDataLoss());
+        moved.runForMillis(30_000);
+
+        assertThat(moved.findOwner())
+                .as("the owner after the command with a verified holder")
+                .isPresent();
     }
 
     /** Node 1 has the value 1 and the voters 1 to 3. The map's voters are node 1, at {@code survivorIndex}, and the empty nodes 4 and 5. */
