@@ -14,4 +14,4 @@ Renewing with the connector's own newest columns would miss a field that only an
 **Cost.** A connector that runs through a loss of metadata, or through `upgrade finalize` of a restored cluster, is unregistered until its next start or rebalance. If the brokers
 delete its offsets before that, it needs one run with `--trust-offsets`.
 
-**Elsewhere.** The other forced registrations take their columns from the commits, or have `--trust-offsets`. Offsets that were reset, or that an earlier release committed, have no columns to check.
+**Elsewhere.** The other forced registrations take their columns from the commits, or have `--trust-offsets`. Offsets without columns [force none](kafka-registration-by-a-refused-start.md).

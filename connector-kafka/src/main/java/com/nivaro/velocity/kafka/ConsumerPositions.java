@@ -209,14 +209,16 @@ final class ConsumerPositions {
     /** Returns the group's start in {@code topic}, or null after it has scheduled a retry or found a gap. */
     private @Nullable TopicStart checkRegistration(String topic, TopicStart proposed, boolean hasOffsets) {
         // A registration is permanent, so it waits until a lost schema has been applied again or dropped.
-        boolean isForced =
-                progress.trustsOffsets() || (hasOffsets && !proposed.columns().isNewerThan(converter.getFormat()));
+        boolean isForced = progress.trustsOffsets()
+                || (hasOffsets
+                        && ColumnDigest.isKnown(proposed.columns())
+                        && !proposed.columns().isNewerThan(converter.getFormat()));
         TopicStart registered;
         try {
             registered = registrations.registerTopic(topic, proposed, hasOffsets, isForced);
         } catch (VelocityException refusal) {
             if (refusal.getCode() == ErrorCode.NOT_FOUND) {
-                gapDescription = describeUnknownGroup(topic, refusal);
+                gapDescription = describeUnknownGroup(topic, hasOffsets, refusal);
             } else if (refusal.isRetryable()) {
                 scheduleLookup(refusal);
             } else {
@@ -300,10 +302,10 @@ final class ConsumerPositions {
         return ResumePoints.createStart(topicId, earliestOffset).createCommit();
     }
 
-    private static String describeUnknownGroup(String topic, VelocityException refusal) {
-        return ("the group has no offset in topic %s, and may not be new: %s. If it has read a topic of this name before, apply the latest schema with `velocity schema apply`, and import any"
+    private static String describeUnknownGroup(String topic, boolean hasOffsets, VelocityException refusal) {
+        return ("the group has no offset in topic %s%s, and may not be new: %s. If it has read a topic of this name before, apply the latest schema with `velocity schema apply`, and import any"
                         + " unread events that Kafka has deleted. In either case, run the connector once with --trust-offsets to start at the earliest offsets")
-                .formatted(topic, refusal.getMessage());
+                .formatted(topic, hasOffsets ? " that records its fields" : "", refusal.getMessage());
     }
 
     private static String describeExpiredOffsets(String topic, List<Integer> partitions) {

@@ -300,6 +300,16 @@ final class ConsumerLoopTest {
     }
 
     @Test
+    void registersNoGroupWhoseResetOffsetsAreRefusedAfterARestore() {
+        loseRecordWithAddedField();
+        commits.put(PARTITION, new OffsetAndMetadata(0));
+        assertThatThrownBy(() -> restartConnector(false, "")).hasMessageContaining("--trust-offsets");
+        replaceTopicAndDeleteOffsets();
+        restartConnector(false, "");
+        assertThatThrownBy(loop::pollRecords).hasMessageContaining("apply the latest schema");
+    }
+
+    @Test
     void logsOnceThatATopicWasReplacedBetweenTwoRuns() {
         commitRecord();
         replaceTopicAndDeleteOffsets();
