@@ -11,7 +11,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
  *     level. Such ids then follow from a stream's id, as a restore of a backup from that level must assume
  * @param hasOtherSecret whether the cluster that was backed up had another secret, and so other hashes of keys
  * @param isOfFirstRelease whether release 0.1.0 took the backup, and so may have added streams with its hash algorithm
- * @param isOfFirstLevel whether the backup is of the first feature level, whose files list added streams in any order
+ * @param isOfFirstLevel whether the backup may lack streams of the first feature level, whose files list added streams in any order
  * @param lostSinceMillis the start of the restore's lost interval, or 0 if the cluster was not restored
  */
 public record RestoreOrigin(

@@ -98,8 +98,17 @@ public record BackupSettings(
                 secretFingerprint,
                 state.schemas(),
                 hasSecondLevel,
-                hasSecondLevel ? state.serviceHistory().restoreOrigin() : NUMBERED_ORIGIN,
+                hasSecondLevel ? computeOrigin(state) : NUMBERED_ORIGIN,
                 Long.MAX_VALUE);
+    }
+
+    /** A restore resets the count of losses, so the origin must record that the order of streams may be lost. */
+    private static RestoreOrigin computeOrigin(MetadataState state) {
+        RestoreOrigin stored = state.serviceHistory().restoreOrigin();
+        return stored.hasNumberedDecisionIds() && state.getLossCount() > 0
+                ? new RestoreOrigin(
+                        true, stored.hasOtherSecret(), stored.isOfFirstRelease(), true, stored.lostSinceMillis())
+                : stored;
     }
 
     /** Describes this backup for a cluster whose secret has {@code restoredFingerprint}. No secret has 0. */

@@ -82,7 +82,7 @@ final class DecisionIdRules {
     /** Returns why streams may have been lost that a file of the first feature level listed in any order, or null. */
     private static @Nullable String describeOrderLoss(MetadataState state) {
         if (getOrigin(state).isOfFirstLevel()) {
-            return "was restored from a backup that precedes `velocity upgrade finalize`";
+            return "was restored from a backup that precedes `velocity upgrade finalize` or follows accepted data loss";
         }
         boolean hasNumberedIds = state.featureLevels().activeLevel() < FeatureRange.SECOND_LEVEL
                 || getOrigin(state).hasNumberedDecisionIds();

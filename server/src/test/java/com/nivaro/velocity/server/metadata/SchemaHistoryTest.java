@@ -204,6 +204,9 @@ class SchemaHistoryTest {
         finalizeUpgrade();
         assertThatThrownBy(() -> addVersion(TEXT + PAYOUTS + LOGINS)).hasMessageContaining("one at a time");
 
+        restoreState(createBackupSettings(), 0);
+        assertThatThrownBy(() -> addVersion(TEXT + PAYOUTS + LOGINS)).hasMessageContaining("one at a time");
+
         addVersion(TEXT + LOGINS);
         assertThat(addVersion(TEXT + LOGINS + PAYOUTS).getStreams())
                 .map(StreamDefinition::name)
