@@ -43,6 +43,12 @@
       <version>1.15.4</version>
       <optional>true</optional>
     </dependency>
+    <dependency>
+      <groupId>com.nivaro.velocity</groupId>
+      <artifactId>velocity-checker</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -25,5 +25,10 @@ One was the [generated client](generated-python-client.md), which was then fixed
 | Simulator, 1,500 seeds from 1010001, with moves and schema changes | `266e61b6` | Passed |
 | Fault suite, three nodes, 100,000/s, seed 2701 | `7863be6b`, `37956842` | **Both failed** at the timeout of a [slow backfill](slow-backfill.md) |
 | 113 cases of the scripts that showed earlier bugs, without their controls | `2235106c` | 110 passed |
+| A kill of all nodes at 40,000/s on four CPUs, seed 3202 | `912573b9` | Passed, with a gap of 37 s |
+| Fault suite, six nodes, seed 3201 | `912573b9` | Two runs were stopped for lack of time or CPUs, after 10 and 12 faults. The first reported no violation, and failed because of that signal |
+| A third independent check of histories, with moves, retention, sensitive fields and restores | `912573b9` | No bug in about 670,000 requests. It caught 24 of 24 planted errors |
+| The same check, seed 31 | `bcdea639` | No violation in 125,669 requests. Its checker crashed on one set of planted errors |
+| Simulator, 1,500 seeds from 1020001, with moves and schema changes | `e5effb96` | Passed |
 
 One of the other three had an outage of 6.8 s against its limit of 5 s at a load of about 70, and 3.2 s when it was repeated with less. The other two are those with the wrong clock and the clean stop.

@@ -31,4 +31,14 @@ It was repeated with `37956842`, which adds the send times of writes, the bounds
 
 No answer was wrong. The first run had 0.9% of steal, and the other two pairs show 2% more CPU time. In the missed run the fsync probe took up to 47 ms.
 
+And with `e5effb96`, which adds the comparison of stored window entries and the logging of reflected offsets:
+
+| Commit | p50 ms | p99.9 ms | Maximum ms | Late | CPU µs | Written B | Verdict |
+|---|---|---|---|---|---|---|---|
+| `ef833f45` | 6.0, 5.2, 5.1 | 15.0, 11.0, 35.9 | 41, 21, 70 | 3,171, 10, 25,454 | 31.7, 27.0, 26.5 | 190, 204, 204 | held with a late generator, held, missed |
+| `e5effb96` | 5.2, 5.2, 5.0 | 12.8, 10.0, 12.2 | 23, 20, 24 | 51, 0, 312 | 30.1, 29.9, 27.5 | 214, 212, 218 | held, held, held |
+
+No answer was wrong. The first run had 0.9% of steal, and the other two pairs show 11% and 4% more CPU time. The new build's p99.9 is about 3 ms above that of `37956842`, and it has seconds with a maximum near 20 ms while the
+fsync probe took 1 ms. Their cause was not isolated. In the missed run the fsync probe took up to 45 ms.
+
 Not measured: decisions after an accepted loss, guarded appends, which now keep entries for late events, and the further read of each decision in a cluster that an earlier release created.

@@ -15,7 +15,8 @@ Each node reports these peers as `running_node_N`. The command reads the status 
 **Test.** `ReachableSurvivorTest`, whose case of new addresses failed before, `SurvivorCheckTest` and `NodeHelloTest`. On real processes, each case above now keeps 20 of 20 charges and their refunds,
 and becomes healthy by the steps in the manual.
 
-**Cost.** A paused node with open links, or a foreign TLS server at a lost node's address, must be stopped before that node can be given up. The command needs the target's status.
+**Cost.** A paused node with open links, or, with TLS, a foreign or silent listener at a lost node's address, which looks like a hung survivor, must be stopped before that node can be given up. The command needs the target's status.
 
 **Limits.** `VelocityClient.acceptDataLoss` and the commands of earlier releases have only the node's own check, which cannot see a survivor that is cut off from it in both directions.
 Status still names the command in that case, beside `gets no input from`.
+`CutOffSurvivorTest` shows that, as an expected failure. Moving the command's check into the client is the fix left to try.
