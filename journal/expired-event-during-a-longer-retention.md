@@ -1,16 +1,17 @@
-# An event that a read missed returns with a longer retention
+# An event that a read missed returned with a longer retention
 
-This bug is open.
+- **Found by** an independent review of the read path.
+- **Symptom.** An event reached its retention while a longer one was being committed. A read in that interval did not find it, and later reads did.
+- **Cause.** A read expired events at its `as_of`, which can exceed the time of an entry that the replica has not applied yet.
+- **Fix.** A read of an event that has expired by `as_of`, but not by log time, waits until the log decides. Its replica asks the owner for an entry (`LOG_TIME_REQUEST`), at most every 10 ms.
+- **Test.** Four cases of `ExpiringEventReadTest` failed before the fix. They replace an expected failure of `ReadDuringSchemaChangeTest` that required an immediate answer.
+  On real processes the interval is about a millisecond, and four such changes under reads showed it neither before nor after the fix.
+- **Cost.** On an idle partition, a read in the 5 s after its event's expiry can take one commit. If no entry comes in time, it ends with `no_quorum`: on a replica that is cut off,
+  also with a staleness bound, and on a follower before `upgrade finalize`, because an owner of 0.2.0 does not know the request.
+- **Elsewhere.** Appends, decisions and the feed expire events by log time only.
 
-- **Found by** an independent review of the read path. It has not been shown on real processes.
-- **Symptom.** An event reaches its retention while a longer one is being committed. A read in that interval does not find it, and later reads do. No decision or append sees it as expired.
-- **Cause.** A read expires events at its `as_of`, which can exceed the time of the entry that changes the retention.
-- **Test.** `ReadDuringSchemaChangeTest.keepsAnEventExpiredThatAReadMissedWhileALongerRetentionWasCommitted` is expected to fail.
-
-No fix has been attempted. The candidates:
-
-| Fix | Drawback |
+| Rejected | Why |
 |---|---|
-| Reads expire events only by log time, or wait for it | On an idle partition, expired events are found, or their reads wait, for up to 5 s |
+| Reads expire events by log time without waiting | On an idle partition, expired events are found for up to 5 s |
 | The old retention applies for 6 s after the change | It deletes events that the new one should keep |
 | Reads of events wait while the node knows a newer retention | A follower can learn of the version after the owner has logged it |

@@ -69,6 +69,7 @@ final class PeerDispatcher {
                         .receiveWrites(fromNodeId, frame, estimateEarliestSendNanos(fromNodeId));
             case LOGGED_WRITES -> replica.getWrites().getForwarder().receiveLoggedWrites(frame, inputClock.readNanos());
             case REFUSED_WRITES -> replica.getWrites().getForwarder().receiveRefusals(frame, replica.getState());
+            case LOG_TIME_REQUEST -> replica.getWrites().receiveLogTimeRequest();
             case BATCH_REQUEST -> replica.getDeltas().receiveBatchRequest(fromNodeId, frame, inputClock.readNanos());
             case STATEMENTS -> deltas.receiveStatements(fromNodeId, frame, inputClock.readNanos());
         }

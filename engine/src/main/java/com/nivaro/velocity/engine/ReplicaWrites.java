@@ -86,6 +86,12 @@ final class ReplicaWrites {
         }
     }
 
+    void receiveLogTimeRequest() {
+        if (owner != null) {
+            owner.requestLogTime();
+        }
+    }
+
     /** Turns input into log entries, before replication is polled. Returns the next deadline. */
     long proposeCommands(ObjLongConsumer<CommandLog> digestListener, long nowNanos) {
         long deadline = owner == null ? Instants.NO_DEADLINE : owner.proposeCommands(digestListener, nowNanos);

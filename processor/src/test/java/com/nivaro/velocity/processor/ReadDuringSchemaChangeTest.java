@@ -2,7 +2,6 @@ package com.nivaro.velocity.processor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.processor.request.PreparedRead;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -74,16 +73,32 @@ class ReadDuringSchemaChangeTest {
     }
 
     @Test
-    @ExpectedToFail(message = "an expired event is found again")
-    void keepsAnEventExpiredThatAReadMissedWhileALongerRetentionWasCommitted() {
+    void delaysTheReadOfAnEventThatReachesItsRetentionWhileALongerOneIsCommitted() {
         replica.applyEntry(TestReplica.beginEntry(EXPIRY_TIME - 1), null);
-        assertThat(isEventFound(EXPIRY_TIME)).isFalse();
+        assertThat(awaitsLogTime(EXPIRY_TIME - 1)).isFalse();
+        assertThat(awaitsLogTime(EXPIRY_TIME)).isTrue();
 
         applyVersion(TEXT.replace("retention: 2h", "retention: 9h"), EXPIRY_TIME - 1);
 
-        assertThat(isEventFound(EXPIRY_TIME + 1))
-                .as("an expired event is found again")
-                .isFalse();
+        assertThat(awaitsLogTime(EXPIRY_TIME + 1)).isFalse();
+        assertThat(isEventFound(EXPIRY_TIME + 1)).isTrue();
+    }
+
+    @Test
+    void keepsAnEventExpiredThatAReadMissedBeforeALongerRetention() {
+        replica.applyEntry(TestReplica.beginEntry(EXPIRY_TIME), null);
+        assertThat(awaitsLogTime(EXPIRY_TIME)).isFalse();
+        assertThat(isEventFound(EXPIRY_TIME)).isFalse();
+
+        applyVersion(TEXT.replace("retention: 2h", "retention: 9h"), EXPIRY_TIME);
+
+        assertThat(isEventFound(EXPIRY_TIME + 1)).isFalse();
+    }
+
+    private boolean awaitsLogTime(long asOf) {
+        PreparedRead read = replica.getState()
+                .prepareRead(FrameType.READ_EVENT, new ByteReader(requests.encodeEventRead("e", "c")));
+        return read.awaitsLogTime(new byte[][] {replica.getState().findRecentRecord(read.getRecordKeys()[0])}, asOf);
     }
 
     private boolean isEventFound(long asOf) {

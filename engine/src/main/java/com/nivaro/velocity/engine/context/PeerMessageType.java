@@ -47,7 +47,10 @@ public enum PeerMessageType {
      * From a destination's owner to a source's replica, from level 2: the destination, and the sequence number, source offset and
      * checksum of the last run that it has applied. A mismatch is answered with {@link #SUSPECT_DELTAS}.
      */
-    DELIVERED_CHECKSUM(35);
+    DELIVERED_CHECKSUM(35),
+
+    /** From a replica to its owner, from level 2 unless that is itself: a read waits for log time to advance. The body is empty. */
+    LOG_TIME_REQUEST(37);
 
     private static final PeerMessageType[] TYPES = values();
 

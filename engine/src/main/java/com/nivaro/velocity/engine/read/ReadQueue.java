@@ -55,6 +55,7 @@ public final class ReadQueue {
     private final SecondaryFreshness secondaryFreshness;
     private final Staleness staleness;
     private final SchemaBarrier schemaBarrier;
+    private final LogTimeRequester logTimeRequester;
     private final QueueAdmission admission;
     private final RecordBudget.Account budget;
 
@@ -65,7 +66,7 @@ public final class ReadQueue {
     private final ArrayDeque<PendingRead> primaryReads = new ArrayDeque<>();
     private final ArrayDeque<PendingRead> secondaryReads = new ArrayDeque<>();
 
-    /** The reads that wait for anything else: a position, a delta of their key, cluster time or a partial answer. */
+    /** The reads that wait for anything else: a position, a delta of their key, cluster or log time, or a partial answer. */
     private final ArrayDeque<PendingRead> blockedReads = new ArrayDeque<>();
 
     /** The reads that wait for one of the {@link #MAX_RUNNING_LOOKUPS}, during the first half of their timeout. */
@@ -99,6 +100,8 @@ public final class ReadQueue {
         budget = context.readBudget().openAccount();
         state = primaryFreshness.state();
         schemaBarrier = new SchemaBarrier(context.schemas(), state);
+        logTimeRequester =
+                new LogTimeRequester(context, primaryFreshness.ownPartition(), primaryFreshness.raft(), nowNanos);
         nextScanNanos = nowNanos;
         nextTimeoutScanNanos = nowNanos;
     }
@@ -349,6 +352,16 @@ public final class ReadQueue {
         });
     }
 
+    private void awaitLogTime(PendingRead read, long nowNanos) {
+        logTimeRequester.requestLogTime(nowNanos);
+        if (nowNanos < read.request.deadlineNanos()) {
+            blockRead(read, blockedReads);
+        } else {
+            read.request.refuse(
+                    ErrorCode.NO_QUORUM, "the replica could not confirm in time that the event has expired");
+        }
+    }
+
     private void answerRead(
             PendingRead read,
             byte[] @Nullable [] stored,
@@ -356,6 +369,10 @@ public final class ReadQueue {
             List<Integer> missingSources,
             long nowNanos) {
         long asOf = Math.max(state.getLogTime(), context.clock().getTimeMillis());
+        if (read.prepared.awaitsLogTime(stored, asOf)) {
+            awaitLogTime(read, nowNanos);
+            return;
+        }
         VelocityException readRefusal = read.prepared.findRefusal(stored, asOf);
         if (readRefusal != null) {
             read.request.refuse(readRefusal);

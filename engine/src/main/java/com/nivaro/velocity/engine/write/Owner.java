@@ -11,6 +11,7 @@ import com.nivaro.velocity.engine.host.PartitionStorage;
 import com.nivaro.velocity.engine.host.ShardHost;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.format.CommandType;
+import com.nivaro.velocity.processor.format.SizePrefix;
 import com.nivaro.velocity.processor.request.PreparedWrite;
 import com.nivaro.velocity.processor.state.PartitionLineage;
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -49,6 +50,7 @@ public final class Owner {
     private int pendingWeight;
     private long nextDigestNanos;
     private long digestOffset;
+    private boolean isLogTimeRequested;
 
     /** Includes the fences that are logged but not applied. */
     private long fenceCount;
@@ -97,6 +99,11 @@ public final class Owner {
         latches.addWrite(write);
     }
 
+    /** Makes the next poll advance log time to cluster time, even if it has no other command. */
+    public void requestLogTime() {
+        isLogTimeRequested = true;
+    }
+
     /** Returns whether new writes must wait. */
     boolean isChangingSchema() {
         return schemaUpdater.isChangingSchema();
@@ -143,6 +150,11 @@ public final class Owner {
             digestOffset = state.getOffset() + 1;
         }
         schemaUpdater.proposeVersions(pendingWeight > 0, nowNanos);
+        if (isLogTimeRequested && clock.getTimeMillis() > proposer.getLogTime()) {
+            proposer.addInternalCommand(
+                    entry -> SizePrefix.endContent(entry, CommandType.OMITTED.beginCommand(entry)), nowNanos);
+        }
+        isLogTimeRequested = false;
         return proposer.poll(nowNanos);
     }
 

@@ -10,6 +10,8 @@ import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.upgrade.FeatureGate;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.raft.FoundingReplicas;
 import com.nivaro.velocity.raft.context.RaftOptions;
 import com.nivaro.velocity.raft.log.LogEntry;
@@ -40,6 +42,7 @@ final class BenchmarkShard implements ShardHost, ClientSession, PartitionStorage
     boolean isReserveExhausted;
     long logBytes;
     boolean areCheckpointsStalled;
+    FeatureGate featureGate = FeatureRange.CURRENT_BUILD::supportsLevel;
 
     @Nullable
     String resourceShortage;
@@ -106,6 +109,11 @@ final class BenchmarkShard implements ShardHost, ClientSession, PartitionStorage
     @Override
     public ByteWriter getShardBuffer(int index) {
         return shardBuffers[index];
+    }
+
+    @Override
+    public FeatureGate getFeatureGate() {
+        return featureGate;
     }
 
     @Override

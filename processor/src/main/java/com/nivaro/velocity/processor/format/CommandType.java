@@ -96,7 +96,7 @@ public enum CommandType {
     /** An operator's acceptance of that loss. The body is empty, or that time if the partition has lost its record of it. */
     ACCEPT_RESTORE(41),
 
-    /** Takes the position of a command that a restore leaves out. The body is empty. */
+    /** Takes the position of a command that a restore leaves out, or fills an entry that only advances log time. The body is empty. */
     OMITTED(42),
 
     /** The first command after accepted data loss: the new timeline's id, and the {@code var} offset that was kept. */

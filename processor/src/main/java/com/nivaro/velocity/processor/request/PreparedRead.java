@@ -31,6 +31,11 @@ public interface PreparedRead {
     /** Announces that {@link #writeAnswer} follows soon, so that the cache misses of several reads overlap. */
     default void prefetchAnswer() {}
 
+    /** Returns whether the answer at {@code asOf} must wait for a later log time, because an entry could still revoke it. */
+    default boolean awaitsLogTime(byte[] @Nullable [] stored, long asOf) {
+        return false;
+    }
+
     /** Returns the error with which to answer instead of {@link #writeAnswer}, which has the same arguments; or null. */
     default @Nullable VelocityException findRefusal(byte[] @Nullable [] stored, long asOf) {
         return null;

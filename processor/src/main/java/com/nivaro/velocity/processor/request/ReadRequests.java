@@ -229,23 +229,38 @@ public final class ReadRequests {
     }
 
     private record EventRead(PartitionComponents components, int streamId, byte[] key) implements SingleRecordRead {
+        /** Until log time has expired the event, the next entry can lengthen its retention or decide on it. */
+        @Override
+        public boolean awaitsLogTime(byte[] @Nullable [] stored, long asOf) {
+            return findEvent(stored[0], asOf) == null
+                    && findEvent(stored[0], components.progress().getLogTime()) != null;
+        }
+
         @Override
         public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
-            StreamDefinition stream = components.getSchema().getStreams().get(streamId);
-            EventRecord event = EventRecord.findRetained(
-                    stored[0],
-                    components
-                            .progress()
-                            .getHorizon()
-                            .getExpiredTime(stream, components.progress().getLogTime(), asOf));
-            if (event == null || event.isRejected()) {
+            EventRecord event = findEvent(stored[0], asOf);
+            if (event == null) {
                 answer.writeBoolean(false);
                 return;
             }
             answer.writeBoolean(true).writeVarLong(event.time());
             answer.writeVarLong(event.epoch()).writeVarLong(event.offset());
-            FieldValues values = event.loadFields(new FieldValues(stream.fields()));
+            FieldValues values = event.loadFields(new FieldValues(getStream().fields()));
             values.writeFields(answer);
+        }
+
+        private @Nullable EventRecord findEvent(byte @Nullable [] value, long asOf) {
+            EventRecord event = EventRecord.findRetained(
+                    value,
+                    components
+                            .progress()
+                            .getHorizon()
+                            .getExpiredTime(getStream(), components.progress().getLogTime(), asOf));
+            return event == null || event.isRejected() ? null : event;
+        }
+
+        private StreamDefinition getStream() {
+            return components.getSchema().getStreams().get(streamId);
         }
     }
 
