@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
@@ -14,6 +15,7 @@ import com.nivaro.velocity.server.creation.FoundingStep.Kind;
 import com.nivaro.velocity.server.creation.FoundingStep.RestoreAnswer;
 import com.nivaro.velocity.server.metadata.MetadataSnapshot;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +65,23 @@ final class RestoredMapTest {
         assertThat(runRound(1, Set.of(1))).isNull();
         assertThat(runRound(2, Set.of())).isNull();
         assertThat(runRound(1, Set.of(1, 3))).isNotNull();
+    }
+
+    /** Here node 2 does wait for node 1. The test moves the start of that wait back, instead of sleeping. */
+    @Test
+    void continuesWithTheIdOfAStoppedHolderInTheFirstRoundAfterTenSeconds() throws Exception {
+        MetadataState first = runRound(1, Set.of(1, 2));
+        Field eligibleSince = RestoredMap.class.getDeclaredField("eligibleSinceNanos");
+        eligibleSince.setAccessible(true);
+        eligibleSince.setLong(maps.get(2), MonotonicClock.nanoTime() - TimeUnit.SECONDS.toNanos(10) - 1);
+
+        MetadataState second = maps.get(2).findWinningProposal((node, step) -> {
+            requireDelivery(node.id() != 1);
+            return runStep(2, node, step, Set.of(2, 3));
+        });
+
+        assertThat(second).as("the proposal after an absence of 10 s").isNotNull();
+        assertThat(getId(second)).isEqualTo(getId(first));
     }
 
     /** Nodes 1 and 3 may have acknowledged writes, of which node 2 knows nothing. */
