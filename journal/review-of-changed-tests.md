@@ -127,3 +127,29 @@ Another model read every edit of the tests, `simulator`, `testkit` and the alert
 
 Every new test asserts a result. Three were repaired: `ScrubTest` took a late status for a report of no damage, and a loop each in `MetadataLossTest` and `ConsumerLoopTest` had no timeout.
 `ConcurrentBackupsTest` depends on a race, and also passes with fewer than its five conflicts; three of three runs had five.
+
+## Seventh review
+
+Another model read every edit of the tests from `dc2d0245` to `9c5cbc1d`, and the repairs of the sixth review. It also compared fifteen classes directly with `ef833f45`.
+It wrote only the repairs below and the change of `RestoredStartTest`, which have no independent review.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ConsumerLoopTest`, `SlowSurvivorTest`, `SchemaHistoryTest`, since `dc2d0245` | New cases and assertions, and a timeout | Stricter; no line is removed |
+| The repairs of the sixth review | Assertions and timeouts. `ScrubTest` waits for 0 instead of asserting at most 0 | Stricter: a wrong report of damage lasts an hour, so that wait fails |
+| `AcceptedDataLossTest` | The linearizable read of 7 events on the secondary key had become a read with a token, which must fail at the first level | **Weaker, repaired**: the original read is back, and passes at both levels |
+| `PartitionStoreTest`, `CheckpointTransferTest` | Recovery was shown for missing and truncated files, but no longer for a wrong checksum | **Weaker, repaired**: `replacesAStoreWithAWrongChecksum` covers index, segment and window files |
+| `ClusterProbe` | The wait for ownership also ends if no partition prefers the node | As strict: ownership does not return to such a node |
+| `RollbackTextTest` | The latest text is passed as a function | As strict: the same texts and assertions |
+| `BackfillOrderTest` | Now `BackfillScanTest` | Identical but for the name |
+| `ClusterCreationTest`, `DivergenceTest`, `ClockScenariosTest`, `ConsumerLoopTest`, `DiskFailureTest`, `DiskFaults`, `ClockTolerance`, `ClockSamplerTest`, `StoreFailureTest` | As recorded above | The verdicts hold, and the repairs are present |
+| `RestoredStartTest` | A hang timeout of 1 minute replaces the limit of 15 s for a wait of 10 s | The old limit measured the machine. The test still fails before `cb737767`. `RestoredMapTest` now bounds the wait without real time, and fails at 11 s. The rest of the start no longer has a bound of 5 s |
+
+Three tests of [the reachable survivor](reachable-survivor-given-up.md) had never been seen to fail:
+
+| Test | What was disabled | Result |
+|---|---|---|
+| `ReachableSurvivorTest.reportsAPeerThatRefusesItsLinkAsRunning` | A refusal counts as a sign that the peer runs | Fails |
+| `NodeHelloTest`, refusals | `isRefusalByTarget` is always false, or always true | One case fails, or the other three |
+| `SurvivorCheckTest` | The check's body | Its four refusals fail |
+| `SurvivorCheckTest` | The command's call of the check | **Passes**. The new `AcceptDataLossCommandTest` fails without the check |

@@ -59,6 +59,7 @@ class AcceptedDataLossTest {
 
         scenario.assertSecondLevelFix(() -> assertThat(isIncomplete(true, 1)).isTrue());
         assertThat(readCount(false, 0, new Bounds(0, List.of(keptPosition)), 1)).isEqualTo(2);
+        assertThat(readCount(true, 1, Bounds.LINEARIZABLE, 1)).isEqualTo(7);
         scenario.assertSecondLevelFix(() -> assertThat(readCount(true, 1, new Bounds(0, List.of(keptPosition)), 1))
                 .isEqualTo(7));
         assertTokenIsRefused(lostPosition);

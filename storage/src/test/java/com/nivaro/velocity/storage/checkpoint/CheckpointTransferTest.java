@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckpointTransferTest {
     private static final long NO_FAULT = Long.MAX_VALUE;
@@ -189,6 +190,19 @@ class CheckpointTransferTest {
         } else {
             Files.delete(file);
         }
+        assertTransferRepairsTarget();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"index-.*", "segment-.*", "window-.*"})
+    void replacesAStoreWithAWrongChecksum(String nameRegex) throws Exception {
+        Path file = target.findLargestFile(nameRegex);
+        StoreFixture.flipByte(file, Files.size(file) / 2);
+        assertThatIOException().isThrownBy(target.store::verifyChecksums).isInstanceOf(DamagedStoreException.class);
+        assertTransferRepairsTarget();
+    }
+
+    private void assertTransferRepairsTarget() throws Exception {
         target.reopenStore();
 
         transferCheckpoint(2, NO_FAULT);
