@@ -130,12 +130,14 @@ Every new test asserts a result. Three were repaired: `ScrubTest` took a late st
 
 ## Seventh review
 
-Another model read every edit of the tests from `dc2d0245` to `9c5cbc1d`, and the repairs of the sixth review. It also compared fifteen classes directly with `ef833f45`.
+Another model read every edit of the tests from `dc2d0245` to `59223e47`, and the repairs of the sixth review. It also compared fifteen classes directly with `ef833f45`.
 It wrote only the repairs below and the change of `RestoredStartTest`, which have no independent review.
 
 | Test | Change | Verdict |
 |---|---|---|
 | `ConsumerLoopTest`, `SlowSurvivorTest`, `SchemaHistoryTest`, since `dc2d0245` | New cases and assertions, and a timeout | Stricter; no line is removed |
+| `ReadDuringSchemaChangeTest` | The expected failure required an immediate miss; its replacement requires that this read waits | Intended, same promise: `ExpiringEventReadTest` keeps the assertion on an owner and a follower, and requires both a miss and a find |
+| `BenchmarkShard` | A settable feature gate | As strict: the same default |
 | The repairs of the sixth review | Assertions and timeouts. `ScrubTest` waits for 0 instead of asserting at most 0 | Stricter: a wrong report of damage lasts an hour, so that wait fails |
 | `AcceptedDataLossTest` | The linearizable read of 7 events on the secondary key had become a read with a token, which must fail at the first level | **Weaker, repaired**: the original read is back, and passes at both levels |
 | `PartitionStoreTest`, `CheckpointTransferTest` | Recovery was shown for missing and truncated files, but no longer for a wrong checksum | **Weaker, repaired**: `replacesAStoreWithAWrongChecksum` covers index, segment and window files |
