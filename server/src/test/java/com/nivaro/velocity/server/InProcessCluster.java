@@ -47,6 +47,8 @@ public final class InProcessCluster implements AutoCloseable {
     private static final int MIN_PORT = 20_000;
 
     private static final int MAX_PORT = 32_000;
+    private static final int FORK_COUNT = Integer.getInteger("velocity.fork.count", 1);
+    private static final int FORK_INDEX = Integer.getInteger("velocity.fork.number", 1) % FORK_COUNT;
     private static final int MAX_NODE_ID = 6;
 
     private final Path directory;
@@ -278,9 +280,11 @@ public final class InProcessCluster implements AutoCloseable {
                 .isZero();
     }
 
+    /** Concurrent test JVMs choose from disjoint sets, because the port of a stopped node appears free. */
     private static List<Integer> findFreePorts(int count) {
         return new Random()
                 .ints(MIN_PORT, MAX_PORT)
+                .filter(port -> port % FORK_COUNT == FORK_INDEX)
                 .distinct()
                 .filter(InProcessCluster::isPortFree)
                 .limit(count)
