@@ -6,10 +6,10 @@
 
 **Cause.** The node checked its files with the JDK and BoringSSL, which accept that size. OpenSSL's default security level requires 2,048 bits.
 
-**Fix.** `Certificates.requireKeySizes` refuses a shorter RSA key anywhere in `tls.certificate`. A running node keeps its previous files, and reports the rejection.
+**Fix.** `Certificates.requireStrongAlgorithms` refuses a shorter RSA key or a SHA-1 signature anywhere in `tls.certificate`, or in its issuers in `tls.ca`. A first fix checked only the keys in `tls.certificate`; a second test of the tools found the rest. A running node keeps its previous files, and reports the rejection.
 
-**Test.** `NodeCertificateTest.rejectsAnRsaKeyThatOpenSslCallersRefuse` failed before. On real processes, HTTPS now continues after that rotation.
+**Test.** `NodeCertificateTest.rejectsAnRsaKeyThatOpenSslCallersRefuse` and `rejectsAnIssuerOrSignatureThatOpenSslCallersRefuse` failed before. On real processes, HTTPS now continues after that rotation.
 
-**Cost.** A node with such a key does not start, so replace it before the upgrade.
+**Cost.** A node with such a key, issuer or signature does not start, so replace it before the upgrade.
 
-**Elsewhere.** The handshake check already refuses other curves than P-256 and P-384. The keys in `tls.ca` are not checked, because that file can list a CA that is being retired.
+**Elsewhere.** The handshake check already refuses other curves than P-256 and P-384. Other certificates in `tls.ca` are not checked, because that file can list a CA that is being retired.

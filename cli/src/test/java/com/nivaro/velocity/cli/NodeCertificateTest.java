@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.BeforeAll;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a node accepts from the nodes that it connects to. The host name is never resolved. */
@@ -126,6 +128,46 @@ final class NodeCertificateTest {
         }
         assertThatThrownBy(() -> createNodeTls("installed"))
                 .hasMessageContainingAll("tls.certificate", "1024 bits", "at least 2048");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1024, SHA256withRSA, at least 2048", "2048, SHA1withRSA, SHA1withRSA"})
+    void rejectsAnIssuerOrSignatureThatOpenSslCallersRefuse(
+            String bitCount, String signature, String expectedText, @TempDir Path issuerDirectory) throws IOException {
+        var issuer = new LocalAuthority(issuerDirectory);
+        runKeytool(issuer, "ca", "-genkeypair -keyalg RSA -dname CN=weak -ext bc:c", "-keysize", bitCount);
+        runKeytool(issuer, "ca", "-exportcert -rfc", "-file", issuer.getCaFile().toString());
+        String operation = "-genkeypair -keyalg EC -signer ca -dname CN=node -ext san=ip:127.0.0.1";
+        runKeytool(issuer, "node", operation, "-sigalg", signature);
+        issuer.issueCertificate("node", "127.0.0.1");
+        Path caFile = Files.writeString(
+                issuerDirectory.resolve("both.pem"),
+                Files.readString(issuer.getCaFile()) + Files.readString(authority.getCaFile()));
+
+        var weakFiles = new TlsFiles(issuer.getCertificateFile("node"), issuer.getKeyFile("node"), caFile);
+        assertThatThrownBy(() -> new NodeTls(weakFiles, "127.0.0.1").close())
+                .hasMessageContainingAll("tls.certificate", expectedText);
+        var otherFiles = new TlsFiles(authority.getCertificateFile("own"), authority.getKeyFile("own"), caFile);
+        try (NodeTls tls = new NodeTls(otherFiles, "127.0.0.1")) {
+            assertThat(tls.hasRejectedFiles()).isFalse();
+        }
+    }
+
+    /** Python verifies strictly by default from 3.13 on. */
+    @Test
+    void theManualCreatesCertificatesThatPassStrictVerification(@TempDir Path setupDirectory) throws IOException {
+        String commands = Files.readAllLines(Path.of("../docs/installation.md")).stream()
+                .dropWhile(line -> !line.startsWith("NEW_KEY="))
+                .takeWhile(line -> !line.startsWith("```"))
+                .collect(Collectors.joining("\n"));
+        String script = String.join(
+                "\n",
+                "cd \"$0\" && touch schema.yaml cluster-secret credentials node.yaml",
+                commands,
+                "openssl verify -x509_strict -purpose sslserver -CAfile ca.pem node-1/node.pem");
+
+        assertThat(Programs.runProgram("sh", "-ec", script, setupDirectory.toString()))
+                .contains("node-1/node.pem: OK");
     }
 
     private static void installCertificate(String name) throws IOException {

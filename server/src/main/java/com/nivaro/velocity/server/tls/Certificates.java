@@ -19,6 +19,7 @@ import java.security.cert.X509Certificate;
 import java.security.interfaces.RSAPublicKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collection;
@@ -92,8 +93,22 @@ final class Certificates {
         trustManager.checkClientTrusted(chain, AUTHENTICATION_TYPE);
     }
 
-    static void requireKeySizes(X509Certificate[] chain) throws CertificateException {
-        for (X509Certificate certificate : chain) {
+    /** Throws if OpenSSL refuses a key or a signature of {@code chain}, or of its issuers in {@code authorities}. */
+    static void requireStrongAlgorithms(X509Certificate[] chain, X509Certificate[] authorities)
+            throws CertificateException {
+        List<X509Certificate> path = new ArrayList<>(List.of(chain));
+        for (int index = 0; index < path.size(); index++) {
+            X509Certificate certificate = path.get(index);
+            for (X509Certificate authority : authorities) {
+                if (!path.contains(authority) && isIssuedBy(certificate, authority)) {
+                    path.add(authority);
+                }
+            }
+            // No caller verifies the signature of a root.
+            if (certificate.getSigAlgName().startsWith("SHA1") && !isIssuedBy(certificate, certificate)) {
+                throw new CertificateException("%s is signed with %s; expected SHA-256 or stronger"
+                        .formatted(certificate.getSubjectX500Principal(), certificate.getSigAlgName()));
+            }
             if (certificate.getPublicKey() instanceof RSAPublicKey key
                     && key.getModulus().bitLength() < MIN_RSA_BIT_COUNT) {
                 throw new CertificateException("the RSA key of %s has %s bits; expected at least %s"

@@ -61,7 +61,7 @@ record TlsContexts(
         X509Certificate[] chain = runStep("certificate", files.certificateFile(), () -> {
             X509Certificate[] parsed = Certificates.parseCertificates(contents.certificate());
             Certificates.verifyChain(parsed, authorities);
-            Certificates.requireKeySizes(parsed);
+            Certificates.requireStrongAlgorithms(parsed, authorities);
             Certificates.requireHost(parsed[0], host);
             return parsed;
         });
