@@ -65,6 +65,8 @@ final class DecisionCalls {
         String givenKey = request.getIdempotencyKey();
         String unquotedKey = IdempotencyKeys.removeQuotes(givenKey);
         EncodedDecision unquoted = encodeDecision(call, stream, request, unquotedKey);
+        // Which other spelling is sent depends on the cluster's history, so its size must not refuse a retry.
+        EventCalls.requireSize(unquoted.body, "decision request");
         if (!needsLookup(stream, givenKey)) {
             return submitDecision(call, stream, unquoted, unquoted);
         }
@@ -129,7 +131,6 @@ final class DecisionCalls {
         }
         FieldCodec parameters = stream.getParameters(decisionIndex);
         parameters.writeValues(body, parameters.resolveValues(request.getParameters()));
-        EventCalls.requireSize(body, "decision request");
         return new EncodedDecision(body, bindingPartition, keyPartition);
     }
 

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.client.internal.call.FencingBarrier;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.SchemaDescriptor.Field;
+import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
 import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -13,6 +17,7 @@ import com.nivaro.velocity.protocol.frame.FrameType;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,6 +46,38 @@ class LostQuotedBindingTest extends FakeClusterFixture {
     void findsTheOutcomeOfTheGivenSpelling(String key) {
         assertThat(client.findOutcome(STREAM, "refund", key).map(DecisionResult::key))
                 .contains(getCard(key));
+    }
+
+    /** A quoted UUID is not packed, so that spelling is 23 bytes longer. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appliesTheSizeLimitToTheUnquotedSpelling(boolean isQuoted) {
+        SchemaDescriptor.Stream stream = FakeCluster.SCHEMA.streams().get(0);
+        var decision =
+                new SchemaDescriptor.Decision("annotate", List.of(new Field("note", FieldType.STRING, true, false)));
+        var schema = new SchemaDescriptor(
+                1,
+                List.of(new SchemaDescriptor.Stream(
+                        STREAM, stream.fields(), stream.keys(), stream.stateFields(), List.of(decision))));
+        List.of(1, 2, 3).forEach(nodeId -> cluster.getNode(nodeId).schema = schema);
+        replaceClient(cluster.createBuilder());
+        String key = new UUID(1, 2).toString();
+        cluster.handler = request -> {
+            if (request.type() == FrameType.READ_BINDING) {
+                answerRequest(request);
+            } else if (PackedText.read(openAtKey(request)).equals(key)) {
+                request.refuse(ErrorCode.RESTORE_NOT_ACCEPTED);
+            } else {
+                request.refuse(ErrorCode.INVALID_INPUT);
+            }
+        };
+        ByteWriter body = writeIdentity(new ByteWriter(), key, "c");
+        PackedText.write(body.writeVarLong(0), "x".repeat(16_000));
+        String largestNote = "x".repeat(16_000 + Limits.MAX_EVENT_BYTES - body.getSize());
+        DecisionRequest request = DecisionRequest.of("annotate", isQuoted ? '"' + key + '"' : key, "c");
+
+        assertFailure(client.decideAsync(STREAM, request.with("note", largestNote)), ErrorCode.RESTORE_NOT_ACCEPTED);
+        assertFailure(client.decideAsync(STREAM, request.with("note", largestNote + "x")), ErrorCode.TOO_LARGE);
     }
 
     @Test
