@@ -20,4 +20,13 @@ The refusal first ended with the cluster's next backup, so a scheduled one ended
 
 **Cost.** One byte of metadata and of a backup's settings at the second feature level. After such a restore, every new stream of this kind needs the option.
 
-**Elsewhere.** A backup of a later release has every stream of 0.1.0, because no node returns to that release.
+**Elsewhere.** A backup of a later release has every stream of 0.1.0, because no node returns to that release, unless it follows accepted data loss.
+
+## After accepted data loss
+
+- **Found by** reading. It was not run on real processes.
+- **Symptom.** The only surviving disk is from before 0.1.0 added the stream. After the upgrade and the accepted loss, the stream was added again with AES-CMAC, without a refusal.
+- **Fix.** A cluster that 0.1.0 created refuses a new stream with a sensitive primary key once its metadata has accepted a loss. So does its restore from a later backup,
+  or from any backup of the first feature level, whose format does not record a loss.
+- **Test.** `SchemaHistoryTest.refusesALostSensitiveStreamAfterALossOfMetadataOnlyInAClusterOfTheFirstRelease` failed before.
+- **Cost.** In such a cluster, every new stream of this kind needs `--allow-new-decision-ids`, also if nothing of 0.1.0 was lost.

@@ -62,7 +62,7 @@ public record StreamDefinition(
     }
 
     /** Exactly the streams that release 0.1.0 created have SipHash, and keep it through schema changes and restores. */
-    private boolean isFromFirstRelease() {
+    public boolean isFromFirstRelease() {
         return hashAlgorithm == HashAlgorithm.SIPHASH;
     }
 }

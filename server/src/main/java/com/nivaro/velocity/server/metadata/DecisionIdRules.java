@@ -49,7 +49,7 @@ final class DecisionIdRules {
         List<StreamDefinition> addedStreams = next.getDeclaredStreams().stream()
                 .skip(latest.getStreams().size())
                 .toList();
-        String idChange = describeIdChange(state, addedStreams);
+        String idChange = describeIdChange(state, latest, addedStreams);
         return idChange == null || allowedRisks.contains(SchemaRisk.NEW_DECISION_IDS)
                 ? null
                 : "%s, or give %s if no such appends were lost"
@@ -57,12 +57,12 @@ final class DecisionIdRules {
     }
 
     /** Returns why {@code state} does not determine the decision ids of {@code addedStreams}, with the remedy, or null. */
-    private static @Nullable String describeIdChange(MetadataState state, List<StreamDefinition> addedStreams) {
-        RestoreOrigin origin = getOrigin(state);
-        String hashChange = describeHashChange(origin);
+    private static @Nullable String describeIdChange(
+            MetadataState state, Schema latest, List<StreamDefinition> addedStreams) {
+        String hashChange = describeHashChange(state, latest);
         for (StreamDefinition stream : addedStreams) {
             if (hashChange != null && stream.getPrimaryKey().fields().stream().anyMatch(FieldDefinition::sensitive)) {
-                return "stream %s has a sensitive primary key, and this cluster was restored %s"
+                return "stream %s has a sensitive primary key, and this cluster was %s"
                         .formatted(stream.name(), hashChange);
             }
         }
@@ -92,14 +92,20 @@ final class DecisionIdRules {
     }
 
     /** Returns why a stream that is added again may hash its keys differently, with the remedy, or null. */
-    private static @Nullable String describeHashChange(RestoreOrigin origin) {
+    private static @Nullable String describeHashChange(MetadataState state, Schema latest) {
+        RestoreOrigin origin = getOrigin(state);
         if (origin.hasOtherSecret()) {
-            return "with another secret_file, so its repeated guarded appends would get other decision ids. Restore"
+            return "restored with another secret_file, so its repeated guarded appends would get other decision ids. Restore"
                     + " with the old secret_file";
         }
-        return origin.isOfFirstRelease()
-                ? "from a backup of release 0.1.0. Repeated guarded appends to a stream that 0.1.0 added would get other"
-                        + " decision ids. Restore and add the stream with 0.1.0 and then upgrade"
+        if (origin.isOfFirstRelease()) {
+            return "restored from a backup of release 0.1.0. Repeated guarded appends to a stream that 0.1.0 added would get"
+                    + " other decision ids. Restore and add the stream with 0.1.0 and then upgrade";
+        }
+        // A backup of the first feature level does not record whether data loss was accepted before it.
+        return latest.getStreams().getFirst().isFromFirstRelease() && describeOrderLoss(state) != null
+                ? "created by release 0.1.0 and may have lost streams of that release. Repeated guarded appends to a stream"
+                        + " that 0.1.0 added would get other decision ids. Restore a backup that has the stream"
                 : null;
     }
 

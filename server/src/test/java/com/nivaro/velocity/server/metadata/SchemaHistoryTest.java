@@ -196,6 +196,37 @@ class SchemaHistoryTest {
         }
     }
 
+    /** Release 0.1.0 may have added the stream after the time of the surviving disk, with another hash algorithm. */
+    @Test
+    void refusesALostSensitiveStreamAfterALossOfMetadataOnlyInAClusterOfTheFirstRelease() {
+        var source =
+                new SchemaSource(TEXT + LOGINS.replace("user: string", "user: {type: string, sensitive: true}"), false);
+        var command = new MetadataCommand.ApplySchema(1, "s.yaml", source);
+        var confirmed = new MetadataCommand.ApplySchema(1, "s.yaml", source, Set.of(SchemaRisk.NEW_DECISION_IDS));
+        state = state.withFeatureLevels(FeatureLevels.FIRST);
+        assertThat(new SchemaCommands(FIRST, true)
+                        .addVersion(state.withVersion(LossCounts.getFirstNumber(1)), command)
+                        .schemas())
+                .hasSize(2);
+
+        Schema released = Schema.parseHistory(List.of(new SchemaSource(TEXT, false)));
+        SchemaCommands withSecret = new SchemaCommands(released, true);
+        state = state.withSchemas(List.of(released.getSource()));
+        assertThat(withSecret.addVersion(state, command).schemas()).hasSize(2);
+
+        state = state.withVersion(LossCounts.getFirstNumber(1));
+        BackupSettings firstLevelBackup = createBackupSettings();
+        assertThatThrownBy(() -> withSecret.addVersion(state, command)).hasMessageContaining("release 0.1.0");
+        finalizeUpgrade();
+        assertThatThrownBy(() -> withSecret.addVersion(state, command)).hasMessageContaining("release 0.1.0");
+
+        for (BackupSettings backup : List.of(firstLevelBackup, createBackupSettings())) {
+            restoreState(backup, 0);
+            assertThatThrownBy(() -> withSecret.addVersion(state, command)).hasMessageContaining("release 0.1.0");
+            assertThat(withSecret.addVersion(state, confirmed).schemas()).hasSize(2);
+        }
+    }
+
     @Test
     void takesNoStreamNumbersFromAFileAfterALossOfMetadata() {
         state = state.withFeatureLevels(FeatureLevels.FIRST).withVersion(LossCounts.getFirstNumber(1));
