@@ -19,5 +19,6 @@ A replica uses one only until it hears that source. The source's next delta and 
 **Cost.** One log entry per partition when a source fails. A digest entry grows by about 10 bytes for each source that has advanced without a delta for it.
 The read is still refused for a write since that command if the destination stops before, or together with, the source; nothing then shows that its deltas have arrived.
 So is a token from before an accepted data loss of the missing source, which alone knows what it kept.
+Both refusals are retryable. `reportsOnlyLoggedSourceOffsetsAndRefusesAnUnloggedTokenUntilItsSourceReturns` shows the first, and that `sources` lists only offsets from the log, which a restart does not lower.
 
 **Elsewhere.** A primary key's tokens depend only on its own log.

@@ -181,6 +181,29 @@ class PartialReadTest {
                 .isEqualTo(ErrorCode.POSITION_NOT_REACHED);
     }
 
+    /** The write has no delta for partition 1, whose replicas know its offset only from the source. */
+    @Test
+    void reportsOnlyLoggedSourceOffsetsAndRefusesAnUnloggedTokenUntilItsSourceReturns() {
+        List<SimulatedNode> destinationNodes = scenario.cluster.getNodes().subList(0, 3);
+        long deliveredOffset =
+                scenario.append(scenario.createCharge(5)).position().offset();
+        Position token = scenario.append(
+                        scenario.simulation.workload.createCharge(scenario.findKey(0), scenario.findKey(2), 7))
+                .position();
+        assertThat(((Aggregates) readPartially(0, List.of(token))).sourceOffsets())
+                .containsEntry(0, deliveredOffset);
+        scenario.cluster.getNodes().forEach(SimulatedNode::kill);
+        destinationNodes.forEach(SimulatedNode::start);
+        scenario.runForMillis(2_000);
+
+        assertThat(((Aggregates) readPartially(0, List.of())).sourceOffsets()).containsEntry(0, deliveredOffset);
+        assertThat(((Refusal) readPartially(0, List.of(token))).code()).isEqualTo(ErrorCode.POSITION_NOT_REACHED);
+
+        sourceNodes.forEach(SimulatedNode::start);
+        scenario.runForMillis(2_000);
+        assertThat(((Aggregates) readPartially(0, List.of(token))).values()).endsWith(1L, 5L);
+    }
+
     @Test
     void refusesOnAReplicaThatIsCutOffItself() {
         for (int nodeId : new int[] {1, 3}) {
