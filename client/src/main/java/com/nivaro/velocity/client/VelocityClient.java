@@ -217,12 +217,18 @@ public final class VelocityClient implements AutoCloseable {
         waitFor(this::checkpointAsync);
     }
 
-    /** Lets the replicas of {@code nodeId} vote without proof that their disk is current. Acknowledged writes can be lost. */
+    /**
+     * Lets the replicas of {@code nodeId} vote without proof that their disk is current. Acknowledged writes can be lost.
+     * Reads the status first, with a timeout of its own, and fails with {@code NO_QUORUM} if {@code nodeId} gets no input
+     * from a running node that shares a partition with it.
+     */
     public CompletableFuture<Void> acceptDataLossAsync(int nodeId) {
         return calls.startCall(
                 "accept_data_loss",
                 null,
-                call -> OperatorCalls.sendToReplicas(call, FrameType.ACCEPT_DATA_LOSS, List.of(nodeId)));
+                call -> SurvivorCheck.checkSurvivors(calls, nodeId)
+                        .thenCompose(ignored -> OperatorCalls.sendToReplicas(
+                                calls.createStep(), FrameType.ACCEPT_DATA_LOSS, List.of(nodeId))));
     }
 
     public void acceptDataLoss(int nodeId) {

@@ -3,30 +3,79 @@ package com.nivaro.velocity.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.client.admin.NodeConditions;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.NodeState;
 import com.nivaro.velocity.protocol.ShardStatus;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
+/** Node 1 gets no input from a node that shares its partitions. */
 class CutOffSurvivorTest extends FakeClusterFixture {
+    private final AtomicInteger acceptanceCount = new AtomicInteger();
+
     @Test
-    @ExpectedToFail(message = "the refusal while node 3 answers")
     void acceptsNoDataLossWhileASurvivorAnswersOnlyTheClient() {
-        cluster.handler = request -> request.answer(
-                request.type() == FrameType.ACCEPT_DATA_LOSS
-                        ? writer -> {}
-                        : new ShardStatus(
-                                List.of(),
-                                request.nodeId() == 1
-                                        ? Map.of(NodeConditions.UNREACHABLE_NODE_PREFIX + 3, 1L)
-                                        : Map.of())::write);
+        cluster.handler = this::answerRequest;
 
         assertThat(catchThrowable(() -> client.acceptDataLoss(1)))
                 .as("the refusal while node 3 answers")
-                .isInstanceOf(VelocityException.class);
+                .isInstanceOf(VelocityException.class)
+                .hasMessageContaining("nodes [3] are running");
+        assertThat(acceptanceCount).hasValue(0);
+    }
+
+    @Test
+    void acceptsDataLossAfterTheStatusOfASilentNodeHasTimedOut() {
+        replaceClient(cluster.createBuilder().timeout(Duration.ofSeconds(2)));
+        cluster.handler = request -> {
+            if (request.nodeId() != 3) {
+                answerRequest(request);
+            }
+        };
+
+        client.acceptDataLoss(1);
+
+        assertThat(acceptanceCount).hasValue(FakeCluster.PARTITION_COUNT + 1);
+    }
+
+    @Test
+    void findsASurvivorThatOnlyAMapAnnouncedDuringTheCheckLists() {
+        FakeNode survivor = new FakeNode(cluster, 4);
+        try {
+            ClusterLayout newerLayout = cluster.layout
+                    .withNode(survivor.getAddress(), NodeState.ACTIVE)
+                    .withTargetReplica(0, 4, 0);
+            survivor.start();
+            cluster.handler = request -> {
+                if (request.nodeId() == 2) {
+                    cluster.layout = newerLayout;
+                    cluster.getNode(2).announceLayout();
+                }
+                request.answer(
+                        new ShardStatus(List.of(), Map.of(NodeConditions.UNREACHABLE_NODE_PREFIX + 4, 1L))::write);
+            };
+
+            assertFailure(client.acceptDataLossAsync(1), ErrorCode.NO_QUORUM, "nodes [4] are running");
+        } finally {
+            survivor.close();
+        }
+    }
+
+    private void answerRequest(FakeRequest request) {
+        if (request.type() == FrameType.ACCEPT_DATA_LOSS) {
+            acceptanceCount.incrementAndGet();
+            request.answer(writer -> {});
+        } else {
+            request.answer(new ShardStatus(
+                    List.of(),
+                    request.nodeId() == 1 ? Map.of(NodeConditions.UNREACHABLE_NODE_PREFIX + 3, 1L) : Map.of())::write);
+        }
     }
 }

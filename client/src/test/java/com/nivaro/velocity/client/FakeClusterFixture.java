@@ -3,9 +3,14 @@ package com.nivaro.velocity.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.ShardStatus;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.frame.FrameType;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,6 +47,17 @@ abstract class FakeClusterFixture {
 
     CompletableFuture<AppendResult> startShortAppend() {
         return client.appendAsync(STREAM, FakeCluster.createEvent(), AppendOptions.DEFAULTS.withTimeout(SHORT_TIMEOUT));
+    }
+
+    /** Answers each status request without replicas or counters, and passes every other request to {@code handler}. */
+    void answerStatusRequests(Consumer<FakeRequest> handler) {
+        cluster.handler = request -> {
+            if (request.type() == FrameType.STATUS) {
+                request.answer(new ShardStatus(List.of(), Map.of())::write);
+            } else {
+                handler.accept(request);
+            }
+        };
     }
 
     String findCard(int partition) {

@@ -162,10 +162,10 @@ class LifecycleTest extends FakeClusterFixture {
     @Test
     void sendsOperatorRequestsToEachReplica() {
         List<FakeRequest> requests = new CopyOnWriteArrayList<>();
-        cluster.handler = request -> {
+        answerStatusRequests(request -> {
             requests.add(request);
             request.answer(writer -> {});
-        };
+        });
         client.checkpoint();
         assertThat(requests)
                 .hasSize(3 * FakeCluster.PARTITION_COUNT)

@@ -69,7 +69,7 @@ class OperatorOutcomeTest extends FakeClusterFixture {
     }
 
     private CompletableFuture<?> startCommand(String command, Consumer<FakeRequest> handler) {
-        cluster.handler = handler;
+        answerStatusRequests(handler);
         return switch (command) {
             case "accept-restore" -> client.acceptRestoreAsync();
             case "accept-data-loss" -> client.acceptDataLossAsync(1);

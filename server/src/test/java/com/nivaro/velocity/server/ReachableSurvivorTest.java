@@ -6,7 +6,13 @@ import com.nivaro.velocity.client.ClusterStatus;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.Hello;
+import com.nivaro.velocity.protocol.frame.Responses;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -49,7 +55,9 @@ final class ReachableSurvivorTest {
                     .servers("127.0.0.1:" + getNewPort(cluster, 1))
                     .timeout(Duration.ofMinutes(1))
                     .connect()) {
-                LOST_NODE_IDS.forEach(client::acceptDataLoss);
+                for (int nodeId : LOST_NODE_IDS) {
+                    sendUncheckedCommand(cluster, client.getLayout(), nodeId);
+                }
 
                 InProcessCluster.waitUntil("every lost replica waits for node 3", () -> {
                     List<ClusterStatus.Replica> replicas = client.getStatus().partitions().stream()
@@ -93,6 +101,24 @@ final class ReachableSurvivorTest {
                 assertThat(client.getStatus().nodes().getFirst().counters())
                         .containsKey("unreachable_node_3")
                         .doesNotContainKey("running_node_2");
+            }
+        }
+    }
+
+    /** Accepts data loss as a client of release 0.2.0 does, which leaves the check for survivors to the node. */
+    private static void sendUncheckedCommand(InProcessCluster cluster, ClusterLayout layout, int nodeId)
+            throws IOException {
+        int shardCount = cluster.loadConfig(nodeId).shardCount();
+        for (int group : layout.streamGroups().toArray()) {
+            ByteWriter frames = new ByteWriter();
+            int prefixOffset = FrameType.HELLO.beginFrame(frames);
+            new Hello(Hello.Role.CLIENT, layout.getShardIndex(group, nodeId, shardCount)).write(frames);
+            frames.endLengthPrefix(prefixOffset);
+            prefixOffset = FrameType.ACCEPT_DATA_LOSS.beginFrame(frames);
+            frames.writeVarLong(1).writeVarLong(group).writeVarLong(60_000).endLengthPrefix(prefixOffset);
+            try (Socket socket = RawConnection.openSocket(getNewPort(cluster, nodeId), frames)) {
+                RawConnection.readFrame(socket);
+                assertThat(RawConnection.readResponse(socket).readByte()).isEqualTo(Responses.STATUS_OK);
             }
         }
     }

@@ -29,8 +29,6 @@ public final class NodeCommand {
 
         @Override
         protected Output sendRequests(VelocityClient client) {
-            SurvivorCheck.requireConnectedSurvivors(
-                    client.getMetadata().layout(), client.getStatus().nodes(), nodeId);
             client.acceptDataLoss(nodeId);
             return new Output(JsonNodeFactory.instance
                     .objectNode()

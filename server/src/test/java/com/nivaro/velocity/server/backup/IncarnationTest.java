@@ -470,7 +470,9 @@ final class IncarnationTest {
                 InProcessCluster.waitUntil(
                         "the client has reconnected",
                         () -> client.getStatus().nodes().stream().allMatch(ClusterStatus.Node::reachable));
-                restoredIds.forEach(client::acceptDataLoss);
+                // The command is refused until the restored nodes have connected to each other.
+                restoredIds.forEach(nodeId -> InProcessCluster.waitUntil(
+                        "the command succeeds", () -> catchThrowable(() -> client.acceptDataLoss(nodeId)) == null));
                 // Some of the kept outcomes have lost their bindings.
                 List<DecisionResult> keptOutcomes = new ArrayList<>();
                 OutcomePage page = null;

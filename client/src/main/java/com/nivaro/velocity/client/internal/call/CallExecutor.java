@@ -64,6 +64,14 @@ public final class CallExecutor {
         return future instanceof Request && (isSingleRequest || timer == null) ? future : wrapFuture(timer, future);
     }
 
+    /** Returns a step of a started call, with the newest metadata and the default timeout from now. */
+    public Call createStep() {
+        return new Call(
+                submitter,
+                Objects.requireNonNull(submitter.getMetadata()),
+                MonotonicClock.nanoTime() + defaultTimeoutNanos);
+    }
+
     /** Starts {@code call} and returns its result. An interrupt after the start is reported with {@code interruptCode}. */
     public <T extends @Nullable Object> T waitForCall(Supplier<CompletableFuture<T>> call, ErrorCode interruptCode) {
         if (submitter.isIoThread()) {

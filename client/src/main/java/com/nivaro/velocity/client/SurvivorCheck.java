@@ -1,18 +1,35 @@
-package com.nivaro.velocity.cli.admin;
+package com.nivaro.velocity.client;
 
 import com.nivaro.velocity.client.ClusterStatus.Node;
 import com.nivaro.velocity.client.admin.NodeConditions;
+import com.nivaro.velocity.client.internal.call.Call;
+import com.nivaro.velocity.client.internal.call.CallExecutor;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
- * Keeps {@code accept-data-loss} from giving up a survivor that only the command or a third node can reach. See
+ * Keeps {@link VelocityClient#acceptDataLoss} from giving up a survivor that only the client or a third node can reach. See
  * {@code journal/reachable-survivor-given-up.md}.
  */
 final class SurvivorCheck {
     private SurvivorCheck() {}
+
+    /** Checks the status of all nodes, and again if one of them has announced a map with further nodes meanwhile. */
+    static CompletableFuture<Void> checkSurvivors(CallExecutor calls, int nodeId) {
+        Call call = calls.createStep();
+        ClusterLayout askedLayout = call.cluster().getLayout();
+        return StatusMerger.requestStatus(call).thenCompose(status -> {
+            ClusterLayout layout = calls.createStep().cluster().getLayout();
+            if (!askedLayout.getNodes().containsAll(layout.getNodes())) {
+                return checkSurvivors(calls, nodeId);
+            }
+            requireConnectedSurvivors(layout, status.nodes(), nodeId);
+            return CompletableFuture.completedFuture(null);
+        });
+    }
 
     /** Throws {@link ErrorCode#NO_QUORUM} if {@code nodeId} may lack input from a running holder of one of its groups. */
     static void requireConnectedSurvivors(ClusterLayout layout, List<Node> nodes, int nodeId) {

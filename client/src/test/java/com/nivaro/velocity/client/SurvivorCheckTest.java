@@ -1,4 +1,4 @@
-package com.nivaro.velocity.cli.admin;
+package com.nivaro.velocity.client;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -65,7 +65,7 @@ final class SurvivorCheckTest {
     }
 
     private static Node createNode(int nodeId, String... counterNames) {
-        Map<String, Long> counters = Stream.of(counterNames).collect(Collectors.toMap(name -> name, _ -> 1L));
+        Map<String, Long> counters = Stream.of(counterNames).collect(Collectors.toMap(name -> name, name -> 1L));
         return new Node(nodeId, "zone-" + nodeId, "127.0.0.1:" + nodeId, NodeState.ACTIVE, true, counters);
     }
 
