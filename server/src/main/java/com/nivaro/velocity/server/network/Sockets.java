@@ -4,6 +4,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 
@@ -13,16 +14,23 @@ public final class Sockets {
     public static final ByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
 
     private static final int TIMEOUT_ROUND_TRIPS = 4;
+    private static final int KEEPALIVE_INTERVAL_SECONDS = 1;
 
     private Sockets() {}
 
-    /** Closes {@code channel} once sent data is unacknowledged for that long plus four round trips. NIO has no such option. */
+    /**
+     * Closes {@code channel} once sent data is unacknowledged for that long plus four round trips. An idle channel sends
+     * keepalive probes, because it would otherwise stay open after its peer has lost power. NIO has no such option.
+     */
     public static void setAcknowledgementTimeout(Channel channel, int minTimeoutMillis) {
         if (channel instanceof EpollSocketChannel socket) {
             // The duration of the connect call is no substitute: it includes the SYNs that a cut link lost.
             int timeoutMillis = minTimeoutMillis
                     + TIMEOUT_ROUND_TRIPS * (int) (socket.tcpInfo().rtt() / 1000);
             channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, timeoutMillis);
+            channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_INTERVAL_SECONDS);
+            channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_SECONDS);
+            channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         }
     }
 
