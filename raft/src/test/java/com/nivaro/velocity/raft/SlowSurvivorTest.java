@@ -2,7 +2,6 @@ package com.nivaro.velocity.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.raft.context.RaftOptions;
 import com.nivaro.velocity.raft.log.RecoveredLog;
@@ -143,7 +142,6 @@ class SlowSurvivorTest {
     }
 
     @Test
-    @ExpectedToFail(message = "the owner after the command with a verified holder")
     void electsAnOwnerIfAnEarlierCommandLeftAHolderVerified() {
         TestGroup moved = startGroupAfterTwoMoves(0);
         // The first command gives up the log of node 1. Nodes 4 and 5 become verified, but elect no owner.
@@ -162,6 +160,49 @@ class SlowSurvivorTest {
         assertThat(moved.findOwner())
                 .as("the owner after the command with a verified holder")
                 .isPresent();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,4", "0,5", "1,4", "1,5", "2,4", "2,5"})
+    void continuesFromTheOldLogWhicheverHolderIsVerified(int survivorIndex, int emptiedNodeId) {
+        TestGroup moved = startGroupAfterTwoMoves(survivorIndex);
+        moved.isMessageLost = (_, message) -> message instanceof Message.VoteRequest;
+        moved.isolateNode(1);
+        moved.nodes.subList(3, 5).forEach(node -> node.replica.acceptDataLoss());
+        moved.waitUntil(() -> moved.getNode(4).isMarkedVerified && moved.getNode(5).isMarkedVerified);
+
+        moved.getNode(emptiedNodeId).startWithEmptyDisk();
+        moved.healLinks();
+        moved.isMessageLost = (_, _) -> false;
+        moved.runForMillis(2_000);
+        for (int nodeId : List.of(1, emptiedNodeId)) {
+            assertThat(moved.getReplica(nodeId).getProblem()).contains("accept-data-loss");
+            moved.getReplica(nodeId).acceptDataLoss();
+        }
+
+        moved.commitValue(2);
+        moved.runForMillis(1_000);
+        for (int nodeId : moved.membership.holderIds()) {
+            assertThat(moved.getNode(nodeId).appliedValues).containsExactly(1, 2);
+        }
+    }
+
+    @Test
+    void replacesVotersInAnEpochThatNoElectionUses() {
+        TestGroup moved = startGroupAfterTwoMoves(0);
+        moved.isMessageLost = (_, message) -> message instanceof Message.CopyResponse;
+        moved.runForMillis(2_000);
+        // Node 1 knows of the epoch after that of its peers, as their first election will in the next timeline.
+        moved.getReplica(1).recordReachedEpoch(moved.getReplica(4).getEpoch() + 1);
+        moved.isolateNode(1);
+        moved.getReplica(1).acceptDataLoss();
+        moved.runForMillis(2_000);
+        moved.nodes.subList(3, 5).forEach(node -> node.replica.acceptDataLoss());
+
+        long ownedEpoch = moved.waitForOwner().replica.getEpoch();
+        assertThat(moved.getReplica(1).getEpoch())
+                .isGreaterThan(Timelines.EPOCHS_PER_TIMELINE)
+                .isNotEqualTo(ownedEpoch);
     }
 
     /** Node 1 has the value 1 and the voters 1 to 3. The map's voters are node 1, at {@code survivorIndex}, and the empty nodes 4 and 5. */

@@ -35,8 +35,11 @@ import org.jspecify.annotations.Nullable;
 public final class Verification {
     private static final String COMMAND = "`velocity node accept-data-loss`";
 
+    /** Separates the epochs of a timeline in which each of three voters may replace the voters. An election adds only 1. */
+    private static final long REPLACEMENT_EPOCH_SPACING = Timelines.EPOCHS_PER_TIMELINE / 4;
+
     /** The answer of one peer that counts for the proof, and its latest report. */
-    private record Peer(VerifyResponse answer, LogPosition latestPosition, long answerNanos) {}
+    private record Peer(VerifyResponse answer, LogPosition latestPosition, boolean isVerified, long answerNanos) {}
 
     private final ReplicaContext context;
     private final RaftLog log;
@@ -119,7 +122,13 @@ public final class Verification {
                         && !response.hasFlag(VerifyResponse.SUSPECT))
                 || (isEvidence(response) && kept.required().isAfter(response.required()));
         awaitedHolderIds.remove(peerId);
-        peers.put(peerId, new Peer(isReplaced ? response : kept, response.last(), context.activeNanos));
+        peers.put(
+                peerId,
+                new Peer(
+                        isReplaced ? response : kept,
+                        response.last(),
+                        response.hasFlag(VerifyResponse.VERIFIED),
+                        context.activeNanos));
     }
 
     /** Returns this replica's answer to a peer's {@code nonce}, with {@code flags} and those of its own state. */
@@ -344,33 +353,55 @@ public final class Verification {
                         .sum());
     }
 
-    /** Returns whether every holder answers, has no better log, and is unverified, and so is no candidate. */
+    /** Returns whether every holder answers and has no better log, and too few are verified to elect an owner. */
     private boolean canReplaceVoters() {
+        Configuration replacement = createReplacement();
+        int verifiedMask = replacement.getVoterIds().stream()
+                .filter(this::isVerifiedPeer)
+                .mapToInt(replacement::getMask)
+                .sum();
         return completedVersion <= context.getMembership().completedVersion()
                 && !context.checkpoints.isFetching()
                 && listUnansweringHolders().isEmpty()
+                && !replacement.isMajority(verifiedMask)
                 && peers.values().stream()
-                        .noneMatch(peer -> peer.answer().hasFlag(VerifyResponse.VERIFIED)
-                                || peer.latestPosition().isAfter(log.getDurablePosition()));
+                        .noneMatch(peer -> peer.latestPosition().isAfter(log.getDurablePosition()));
     }
 
     /**
-     * Appends the map's voters in a new timeline, on the first of them only. All holders first answer in that epoch, which
-     * equals a unanimous election: no earlier epoch commits any more, and a later owner's log supersedes the entry.
+     * Appends the map's voters in a new timeline, on the first of them that is unverified. All holders first answer in that
+     * epoch, which equals a unanimous election: no earlier epoch commits any more, and a later owner's log supersedes the
+     * entry. They store no vote, so the epoch is one that neither an election nor another voter's replacement can use.
      */
     private void replaceVoters() {
-        Membership membership = context.getMembership();
-        if (membership.voters().getFirst().nodeId() != context.nodeId || !hasEnoughAnswers() || !canReplaceVoters()) {
+        Configuration replacement = createReplacement();
+        List<Integer> voterIds = replacement.getVoterIds();
+        int voterIndex = voterIds.indexOf(context.nodeId);
+        if (voterIndex < 0
+                || !voterIds.subList(0, voterIndex).stream().allMatch(this::isVerifiedPeer)
+                || !hasEnoughAnswers()
+                || !canReplaceVoters()) {
             return;
         }
         if (replacementEpoch == 0 || replacementEpoch != context.getEpoch()) {
-            replacementEpoch = Math.max(context.getEpoch(), reachedEpoch) + Timelines.EPOCHS_PER_TIMELINE;
+            long nextTimeline = Math.max(context.getEpoch(), reachedEpoch) / Timelines.EPOCHS_PER_TIMELINE + 1;
+            replacementEpoch =
+                    nextTimeline * Timelines.EPOCHS_PER_TIMELINE + (voterIndex + 1) * REPLACEMENT_EPOCH_SPACING;
             startFence(replacementEpoch);
         } else if (peers.values().stream().allMatch(peer -> peer.answer().epoch() == replacementEpoch)) {
-            var configuration = new Configuration(membership.completedVersion(), membership.voters(), List.of());
             log.append(new LogEntry(
-                    log.getLastIndex() + 1, replacementEpoch, ConfigurationEntries.encodePayload(configuration)));
+                    log.getLastIndex() + 1, replacementEpoch, ConfigurationEntries.encodePayload(replacement)));
         }
+    }
+
+    private Configuration createReplacement() {
+        Membership membership = context.getMembership();
+        return new Configuration(membership.completedVersion(), membership.voters(), List.of());
+    }
+
+    private boolean isVerifiedPeer(int peerId) {
+        Peer peer = peers.get(peerId);
+        return peer != null && peer.isVerified();
     }
 
     private List<Integer> listUnansweringHolders() {
