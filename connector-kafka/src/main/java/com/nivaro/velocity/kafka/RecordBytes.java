@@ -31,8 +31,7 @@ final class RecordBytes {
         int offset = bytes.length != Long.BYTES && hasRegistryPrefix(bytes, '"') ? REGISTRY_PREFIX_LENGTH : 0;
         for (int index = offset; index < bytes.length; index++) {
             if (bytes[index] >= 0 && bytes[index] < ' ' && "\t\r\n".indexOf(bytes[index]) < 0) {
-                throw createInputError(
-                        "%s is binary; map %s:int for a big-endian integer of 4 or 8 bytes".formatted(source, source));
+                throw createBinaryError(source);
             }
         }
         String text = StrictText.decodeUtf8(source, Arrays.copyOfRange(bytes, offset, bytes.length));
@@ -42,7 +41,16 @@ final class RecordBytes {
                             .formatted(source, source));
         }
         String content = text.startsWith("\"") ? JsonMapping.findString(text) : null;
+        // After a registry's prefix, a quote that starts no JSON string is the length byte of an Avro string.
+        if (content == null && offset > 0) {
+            throw createBinaryError(source);
+        }
         return content == null ? text : content;
+    }
+
+    private static RuntimeException createBinaryError(String source) {
+        return createInputError(
+                "%s is binary; map %s:int for a big-endian integer of 4 or 8 bytes".formatted(source, source));
     }
 
     /** Reads what Kafka's {@code IntegerSerializer} and {@code LongSerializer} write. */

@@ -70,6 +70,29 @@ final class RecordMappingTest {
         assertRejected("key", "1", REGISTRY_PREFIX + "\2c", "Avro");
     }
 
+    /** Avro encodes the length 17 as the byte of a double quote. */
+    @Test
+    void rejectsAnAvroStringWhoseLengthIsAQuote() {
+        assertRejected("key", REGISTRY_PREFIX + "'40001234123412345", VALUE, "key is binary");
+    }
+
+    @Test
+    void doesNotReadThePointOfAJsonNumberAsAThousandsSeparator() {
+        var values =
+                new ValueFormat(TimeFormat.DEFAULTS, new IntegerFormat(Map.of("amount", 3), ','), TextFormat.DEFAULTS);
+        var format =
+                new EventFormat(createSchema(1, new Field("amount", FieldType.INT, true, false)), "s", values, null);
+        RecordMapping mapping = new RecordMapping(format, Map.of("id", "key"));
+
+        assertThatThrownBy(() -> mapping.createEvent(createRecord("1", "{'card': 'c', 'amount': 1.250}")))
+                .hasMessageContainingAll("amount", "--decimal-separator");
+        for (String amount : List.of("'1.250'", "1250")) {
+            assertThat(mapping.createEvent(createRecord("1", "{'card': 'c', 'amount': %s}".formatted(amount)))
+                            .getId())
+                    .isEqualTo("1");
+        }
+    }
+
     @Test
     void rejectsContradictingHeaders() {
         ConsumerRecord<byte[], byte[]> record = createRecord("", VALUE);

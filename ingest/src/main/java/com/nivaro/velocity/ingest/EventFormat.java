@@ -151,6 +151,12 @@ public final class EventFormat {
                 && !valueFormat.strings().isVerbatim();
     }
 
+    /** Returns whether a point in {@code column} is read as a thousands separator. */
+    boolean hasDecimalComma(int column) {
+        return valueFormat.integers().decimalSeparator() == ','
+                && valueFormat.integers().decimalsByName().containsKey(columns[column].name());
+    }
+
     /** Returns whether the spaces around a value of {@code column} are part of it. */
     public boolean keepsSpaces(int column) {
         return columns[column].type() == FieldType.STRING

@@ -157,6 +157,11 @@ public final class JsonMapping {
             throw createInputError(
                     "member '%s' is a number with an exponent; write all its digits".formatted(member.path()));
         }
+        if (format.hasDecimalComma(column)) {
+            throw createInputError(
+                    "member '%s' is a JSON number with a decimal point; write it as a string, or omit --decimal-separator"
+                            .formatted(member.path()));
+        }
         if (format.needsExactDigits(column) && ZERO_FRACTION.matcher(number).find()) {
             throw createInputError(
                     "member '%s' was saved as a floating-point number, which can lose digits; write it as a string or an integer"
