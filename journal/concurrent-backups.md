@@ -12,6 +12,6 @@ The command waits for a random time, whose limit doubles.
 
 **Test.** `ConcurrentBackupsTest` failed before; it covers aborted cuts. On real processes, 16 of 16 commands completed, as did three paced backups that evicted each other's files.
 
-**Cost.** A command waits for as long as others keep displacing it. A node still retains only two cuts, which bounds its disk space. An eviction by a node of 0.2.0 still counts as an attempt.
+**Cost.** A command waits for as long as others keep displacing it. A running download is [no longer evicted](evicted-backup-download.md). An eviction by a node of 0.2.0 still counts as an attempt.
 
 **Elsewhere.** Retries after a move were already exempt from the limit.

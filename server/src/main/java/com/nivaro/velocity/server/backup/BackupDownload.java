@@ -106,13 +106,13 @@ final class BackupDownload {
     /** The node gets no other input while a partition is verified. */
     private void sendKeepAlive(EventLoopGroup loops, NodeAddress node) {
         try (ChannelStreams streams = ChannelStreams.connect(loops, node, options.tls())) {
-            sendHello(streams, BackupServer.KEEP_ALIVE_PARTITION);
+            sendHello(streams, ticket, BackupServer.KEEP_ALIVE_PARTITION);
         } catch (IOException | MalformedDataException _) {
             // Release 0.2.0 refuses it. The download reports any other failure of the node.
         }
     }
 
-    private void sendHello(ChannelStreams streams, int partition) throws IOException {
+    static void sendHello(ChannelStreams streams, BackupTicket ticket, int partition) throws IOException {
         ByteWriter hello = new ByteWriter();
         int prefixOffset = FrameType.HELLO.beginFrame(hello);
         new Hello(Hello.Role.BACKUP, 0).write(hello);
@@ -126,7 +126,7 @@ final class BackupDownload {
         BackupReceiver receiver = Objects.requireNonNull(receiverByNode.get(node));
         for (int partition : partitions) {
             try (ChannelStreams streams = ChannelStreams.connect(loops, node, options.tls())) {
-                sendHello(streams, partition);
+                sendHello(streams, ticket, partition);
                 resultByPartition.put(
                         partition, receiver.receivePartition(partition, streams.getInput(), streams.getOutput()));
             } catch (IOException | MalformedDataException failure) {

@@ -15,6 +15,7 @@ import com.nivaro.velocity.storage.checkpoint.PartitionStore;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.concurrent.Executor;
@@ -49,7 +51,12 @@ public final class BackupServer implements AutoCloseable {
     /** A HELLO for this partition downloads nothing, and restarts the {@link #IDLE_TIMEOUT} of its ticket. */
     static final int KEEP_ALIVE_PARTITION = Limits.MAX_PARTITION_COUNT;
 
+    /** Counts the cuts whose download has not begun or has failed. Only these are evicted. */
     private static final int MAX_BACKUP_COUNT = 2;
+
+    /** A further download is refused, so that the running ones complete and the retained files stay bounded. */
+    private static final int MAX_DOWNLOAD_COUNT = 4;
+
     private static final int MAX_EVICTED_TICKET_COUNT = 1024;
     private static final int QUEUE_CAPACITY = 2 * Limits.MAX_PARTITION_COUNT;
 
@@ -57,6 +64,9 @@ public final class BackupServer implements AutoCloseable {
     private final class RetainedFiles {
         final Map<Integer, BackupSnapshot> snapshotByPartition = new HashMap<>();
         long lastUseNanos = nanoClock.getAsLong();
+
+        /** Also true between the connections of two partitions. */
+        boolean isDownloading;
     }
 
     private interface StorageTask {
@@ -68,7 +78,7 @@ public final class BackupServer implements AutoCloseable {
     private final ExecutorService storagePool =
             NodeThreads.createPool(NodeThreads.createLowPriorityFactory("backup-files"), 1, QUEUE_CAPACITY);
     private final ExecutorService sendPool = NodeThreads.createPool(
-            NodeThreads.createLowPriorityFactory("backup-send"), MAX_BACKUP_COUNT, MAX_BACKUP_COUNT);
+            NodeThreads.createLowPriorityFactory("backup-send"), MAX_DOWNLOAD_COUNT, MAX_DOWNLOAD_COUNT);
 
     private final ScheduledExecutorService expiryThread =
             Executors.newSingleThreadScheduledExecutor(NodeThreads.createLowPriorityFactory("backup-expiry"));
@@ -127,7 +137,7 @@ public final class BackupServer implements AutoCloseable {
     /**
      * Reads the partition that follows {@code ticket} in HELLO, and returns the handler of the connection's streams.
      *
-     * @throws VelocityException unless the node retains those files
+     * @throws VelocityException unless the node retains those files and can serve their download
      */
     public Consumer<ChannelStreams> acceptDownload(BackupTicket ticket, ByteReader hello) {
         int partition = hello.readVarInt();
@@ -137,12 +147,7 @@ public final class BackupServer implements AutoCloseable {
                 streams.close();
             };
         }
-        if (findSnapshot(ticket, partition) == null) {
-            throw new VelocityException(
-                    ErrorCode.NOT_FOUND,
-                    "the node retains no files of partition=%s for this backup%s"
-                            .formatted(partition, isEvicted(ticket) ? ": " + BackupStep.CONFLICT_REASON : ""));
-        }
+        beginDownload(ticket, partition);
         return streams -> {
             try {
                 sendPool.execute(() -> {
@@ -151,6 +156,7 @@ public final class BackupServer implements AutoCloseable {
                     }
                 });
             } catch (RejectedExecutionException exception) {
+                finishSend(ticket, false);
                 streams.close();
             }
         };
@@ -177,10 +183,17 @@ public final class BackupServer implements AutoCloseable {
                 out.write(bytes, offset, length);
             }
         };
+        boolean canContinue = false;
         try {
             snapshot.sendFiles(streams.getInput(), output, settings.get().encode());
+            canContinue = true;
             return 0;
+        } catch (SocketTimeoutException timeout) {
+            // The command is silent while it verifies a partition. If it has ended, IDLE_TIMEOUT frees the files.
+            canContinue = true;
+            throw timeout;
         } finally {
+            finishSend(ticket, canContinue);
             snapshot.deleteFiles();
         }
     }
@@ -205,15 +218,52 @@ public final class BackupServer implements AutoCloseable {
         if (previous != null) {
             displaced.add(previous);
         }
-        if (filesByTicket.size() > MAX_BACKUP_COUNT) {
-            Map.Entry<BackupTicket, RetainedFiles> oldest = filesByTicket.pollFirstEntry();
-            displaced.addAll(oldest.getValue().snapshotByPartition.values());
-            evictedTickets.add(oldest.getKey());
+        List<BackupTicket> idleTickets = listTickets(false);
+        for (BackupTicket oldest : idleTickets.subList(0, Math.max(0, idleTickets.size() - MAX_BACKUP_COUNT))) {
+            displaced.addAll(Objects.requireNonNull(filesByTicket.remove(oldest))
+                    .snapshotByPartition
+                    .values());
+            evictedTickets.add(oldest);
             if (evictedTickets.size() > MAX_EVICTED_TICKET_COUNT) {
                 evictedTickets.removeFirst();
             }
         }
         return displaced;
+    }
+
+    private synchronized List<BackupTicket> listTickets(boolean isDownloading) {
+        return filesByTicket.entrySet().stream()
+                .filter(entry -> entry.getValue().isDownloading == isDownloading)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private synchronized void beginDownload(BackupTicket ticket, int partition) {
+        RetainedFiles files = filesByTicket.get(ticket);
+        if (files == null || !files.snapshotByPartition.containsKey(partition)) {
+            throw new VelocityException(
+                    ErrorCode.NOT_FOUND,
+                    "the node retains no files of partition=%s for this backup%s"
+                            .formatted(partition, isEvicted(ticket) ? ": " + BackupStep.CONFLICT_REASON : ""));
+        }
+        if (!files.isDownloading && listTickets(true).size() >= MAX_DOWNLOAD_COUNT) {
+            throw new VelocityException(
+                    ErrorCode.OVERLOADED,
+                    "the node serves its limit of %s downloads: %s"
+                            .formatted(MAX_DOWNLOAD_COUNT, BackupStep.CONFLICT_REASON));
+        }
+        files.isDownloading = true;
+    }
+
+    /** A ticket counts as a download until its last partition is sent, because that occupies a thread. */
+    private synchronized void finishSend(BackupTicket ticket, boolean canContinue) {
+        RetainedFiles files = filesByTicket.get(ticket);
+        if (files != null) {
+            files.isDownloading &= canContinue;
+            if (files.snapshotByPartition.isEmpty()) {
+                filesByTicket.remove(ticket);
+            }
+        }
     }
 
     private synchronized boolean isEvicted(BackupTicket ticket) {
@@ -227,11 +277,7 @@ public final class BackupServer implements AutoCloseable {
 
     private synchronized @Nullable BackupSnapshot removeSnapshot(BackupTicket ticket, int partition) {
         RetainedFiles files = filesByTicket.get(ticket);
-        BackupSnapshot snapshot = files == null ? null : files.snapshotByPartition.remove(partition);
-        if (files != null && files.snapshotByPartition.isEmpty()) {
-            filesByTicket.remove(ticket);
-        }
-        return snapshot;
+        return files == null ? null : files.snapshotByPartition.remove(partition);
     }
 
     private synchronized void recordUse(BackupTicket ticket) {
