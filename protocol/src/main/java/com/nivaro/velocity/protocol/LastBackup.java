@@ -9,12 +9,18 @@ import org.jspecify.annotations.Nullable;
  * What the cluster knows about its newest backup.
  *
  * @param maxAgeMillis the age at which the next one is overdue, or 0 if none is expected
+ * @param maxAgeCutTimeMillis the cut time of the backup that gave {@code maxAgeMillis}, at most {@code cutTimeMillis};
+ *     only {@link MetadataState} encodes it, from the second feature level on
  */
-public record LastBackup(long cutTimeMillis, long maxAgeMillis) {
+public record LastBackup(long cutTimeMillis, long maxAgeMillis, long maxAgeCutTimeMillis) {
     /** The names of a node's counters. They are absent before the first backup. */
     public static final String AGE_SECONDS = "backup_age_seconds";
 
     public static final String MAX_AGE_SECONDS = "backup_max_age_seconds";
+
+    public LastBackup(long cutTimeMillis, long maxAgeMillis) {
+        this(cutTimeMillis, maxAgeMillis, cutTimeMillis);
+    }
 
     public static LastBackup read(ByteReader reader) {
         return new LastBackup(reader.readVarLong(), reader.readVarLong());
@@ -24,19 +30,28 @@ public record LastBackup(long cutTimeMillis, long maxAgeMillis) {
         writer.writeVarLong(cutTimeMillis).writeVarLong(maxAgeMillis);
     }
 
-    /** A backup that expects no successor is not part of a schedule, and so keeps the limit of {@code previous}. */
-    public LastBackup inheritMaxAge(@Nullable LastBackup previous) {
-        return maxAgeMillis == 0 && previous != null ? new LastBackup(cutTimeMillis, previous.maxAgeMillis) : this;
+    public LastBackup withMaxAgeCutTime(long timeMillis) {
+        return new LastBackup(cutTimeMillis, maxAgeMillis, timeMillis);
     }
 
     /**
-     * Returns the record with the newer cut, because backups can complete out of order. A cut of {@code recorded} after
-     * {@code nowMillis} comes from a fast clock, and is replaced.
+     * Returns the newer cut, with the limit of the newest backup that gave one, because backups can complete out of order.
+     * A time of {@code recorded} after {@code nowMillis} comes from a fast clock, and is replaced.
      */
     public LastBackup mergeRecord(@Nullable LastBackup recorded, long nowMillis) {
-        return recorded != null && recorded.cutTimeMillis > cutTimeMillis && recorded.cutTimeMillis <= nowMillis
-                ? recorded.inheritMaxAge(this)
-                : inheritMaxAge(recorded);
+        if (recorded == null) {
+            return this;
+        }
+        long newestMillis = isOvertakenBy(recorded.cutTimeMillis, nowMillis) ? recorded.cutTimeMillis : cutTimeMillis;
+        boolean keepsMaxAge = maxAgeMillis == 0
+                || (recorded.maxAgeMillis != 0 && isOvertakenBy(recorded.maxAgeCutTimeMillis, nowMillis));
+        LastBackup scheduled = keepsMaxAge ? recorded : this;
+        return new LastBackup(
+                newestMillis, scheduled.maxAgeMillis, Math.min(scheduled.maxAgeCutTimeMillis, newestMillis));
+    }
+
+    private boolean isOvertakenBy(long otherCutTimeMillis, long nowMillis) {
+        return otherCutTimeMillis > cutTimeMillis && otherCutTimeMillis <= nowMillis;
     }
 
     public void addCounters(long nowMillis, Map<String, Long> counters) {

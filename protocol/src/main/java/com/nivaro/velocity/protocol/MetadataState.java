@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param schemas every version of the schema, oldest first
  * @param lastBackup null before the first backup
  * @param formerAddresses those that a command has replaced, which no configuration file overrides the map with
- * @param registrations stored only if there is one, which takes the second feature level
+ * @param registrations stored only if there is one or a later member follows, which takes the second feature level
  */
 public record MetadataState(
         long version,
@@ -77,7 +77,10 @@ public record MetadataState(
                 throw new MalformedDataException("%s names an unknown node or partition".formatted(move));
             }
         }
-        return state;
+        LastBackup backup = state.lastBackup;
+        return backup != null && reader.hasRemaining()
+                ? state.withLastBackup(backup.withMaxAgeCutTime(reader.readVarLong()))
+                : state;
     }
 
     public void write(ByteWriter writer) {
@@ -92,9 +95,16 @@ public record MetadataState(
             lastBackup.write(writer);
         }
         writer.writeList(formerAddresses, NodeAddress::write);
-        serviceHistory.write(writer, registrations.isEmpty());
-        if (!registrations.isEmpty()) {
+        LastBackup inheriting = lastBackup != null && lastBackup.maxAgeCutTimeMillis() != lastBackup.cutTimeMillis()
+                ? lastBackup
+                : null;
+        boolean endsWithHistory = registrations.isEmpty() && inheriting == null;
+        serviceHistory.write(writer, endsWithHistory);
+        if (!endsWithHistory) {
             writer.writeList(registrations, SourceRegistration::write);
+        }
+        if (inheriting != null) {
+            writer.writeVarLong(inheriting.maxAgeCutTimeMillis());
         }
     }
 

@@ -2,12 +2,14 @@ package com.nivaro.velocity.server.metadata;
 
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.LastBackup;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.NodeState;
 import com.nivaro.velocity.protocol.PlannedMove;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,13 +32,20 @@ final class MetadataCommands {
             case MetadataCommand.FinalizeUpgrade upgrade ->
                 UpgradeFinalizer.advanceLevels(state, upgrade.level(), observations);
             case MetadataCommand.CancelMoves _ -> MoveScheduler.cancelMoves(state, observations);
-            case MetadataCommand.RecordBackup record ->
-                state.withLastBackup(
-                        record.backup().mergeRecord(state.lastBackup(), observations.getWallClockMillis()));
+            case MetadataCommand.RecordBackup record -> recordBackup(state, record.backup(), observations);
             case MetadataCommand.RegisterSource source -> SourceRegistry.registerSource(state, source);
             case MetadataCommand.RemoveNodes removal -> removeNodes(state, removal.nodeIds(), observations);
             case MetadataCommand.ApplySchema change -> schemas.get().addVersion(state, change);
         };
+    }
+
+    private static MetadataState recordBackup(MetadataState state, LastBackup reported, Observations observations) {
+        LastBackup merged = reported.mergeRecord(state.lastBackup(), observations.getWallClockMillis());
+        // The first level's encoding has no maxAgeCutTimeMillis.
+        return state.withLastBackup(
+                state.featureLevels().activeLevel() < FeatureRange.SECOND_LEVEL
+                        ? merged.withMaxAgeCutTime(merged.cutTimeMillis())
+                        : merged);
     }
 
     private static MetadataState rebalanceNodes(
