@@ -1,7 +1,16 @@
-# An HTTP write that waited in its sender is stored after its timeout (open)
+# An HTTP write that waited in its sender was stored after its timeout
 
 - **Found by** an independent test of [the fix for large batches](http-batch-after-a-pause.md).
 - **Symptom.** A write with a timeout of 4 s was pipelined behind 3,000 reads to a node that was paused for 6 s. It was stored, once. Behind 500 reads it was refused.
 - **Cause.** The receive queue was full, so the write waited in the sender. It arrived after the node had emptied its socket, exactly as a write that was sent then. HTTP requests have no send time.
-- **No fix.** Charging the pause to all that follows on the connection would refuse a steadily pipelining client without end, which was [a bug before](steady-pipeline-refused.md). Limiting that charge to the size of a send buffer is left to try.
-- **Test.** `HttpProtocolTest.refusesAWriteThatWaitedInItsSenderForABlockedThread` is expected to fail.
+- **Fix.** If at least 16 KiB waited during a stall of 500 ms or more, `SenderBacklogTracker` charges the stall also to the input that follows. A blocked sender continues as soon as the queue has space,
+  so the charge ends once the sender has been idle for 300 ms in total. For one that is never idle it ends after 8 MiB, twice Linux's largest default send buffer.
+- **Tests.** `HttpProtocolTest.refusesAWriteThatWaitedInItsSenderForABlockedThread` failed before. `chargesNoEarlierStallToAWriteIfTheReceiveQueueHadSpace` is its control. On real nodes, 6 of 6 such writes get 429.
+- **Cost.** After a stall, timely writes on such a connection can get 429 until the charge ends. A node that has not stalled charges nothing more.
+- **Elsewhere.** Current binary clients state their send time.
+
+## Still open
+
+A write can also wait in its sender while a healthy node executes a slow request of the same pipeline. That node sees the same bytes at the same times as from a caller that sends each request when
+the queue has space for it, so any charge would refuse that caller's timely writes, which was [a bug before](steady-pipeline-refused.md). The same holds for a wait in a proxy or beyond the limits above.
+`HttpProtocolTest.refusesAWriteThatWaitedInItsSenderForASlowRequest` is expected to fail.

@@ -62,6 +62,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final boolean requiresTls;
     private final InputDelayTracker delayTracker;
     private final ReceiveQueueTracker queueTracker;
+    private final SenderBacklogTracker backlogTracker;
 
     /** Decoded messages, and the end of the input, that wait for the current response. */
     private final Queue<WaitingMessage> waitingMessages = new ArrayDeque<>();
@@ -95,6 +96,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             PollClock pollClock,
             ReceiveQueueTracker queueTracker) {
         this.queueTracker = queueTracker;
+        backlogTracker = new SenderBacklogTracker(pollClock, queueTracker);
         this.api = api;
         this.budget = budget;
         this.requiresTls = requiresTls;
@@ -116,7 +118,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext context, Object message) {
         delayTracker.recordInput();
         long nowNanos = MonotonicClock.nanoTime();
-        long arrivalNanos = nowNanos - queueTracker.limitDelayNanos(delayTracker.getMaxDelayNanos(nowNanos), nowNanos);
+        long delayNanos = queueTracker.limitDelayNanos(delayTracker.getMaxDelayNanos(nowNanos), nowNanos);
+        long arrivalNanos = nowNanos - backlogTracker.extendDelayNanos(context.channel(), delayNanos, nowNanos);
         if (responding || !waitingMessages.isEmpty()) {
             waitingMessages.add(new WaitingMessage(message, arrivalNanos));
             context.channel().config().setAutoRead(false);

@@ -14,15 +14,16 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -134,6 +135,7 @@ public final class HttpGateway implements AutoCloseable {
                 .childHandler(new ConnectionInitializer(
                         new ApiHandler(client, new RouteAccess(security), httpMetrics, readiness),
                         limits.buffers(),
+                        group,
                         tls))
                 .bind(address)
                 .awaitUninterruptibly();
@@ -197,17 +199,19 @@ public final class HttpGateway implements AutoCloseable {
         private final BufferBudget budget;
         private final @Nullable NodeTls tls;
         private final AtomicLong longLineBytes = new AtomicLong();
-        private final Map<EventLoop, PollClock> pollClocks = new ConcurrentHashMap<>();
+        private final Map<EventExecutor, PollClock> pollClocks = new ConcurrentHashMap<>();
 
-        ConnectionInitializer(ApiHandler api, BufferBudget budget, @Nullable NodeTls tls) {
+        ConnectionInitializer(ApiHandler api, BufferBudget budget, EventLoopGroup group, @Nullable NodeTls tls) {
             this.api = api;
             this.tls = tls;
             this.budget = budget;
+            // A loop's first connection can arrive during a stall.
+            group.forEach(loop -> pollClocks.put(loop, new PollClock(loop)));
         }
 
         @Override
         protected void initChannel(Channel channel) {
-            PollClock pollClock = pollClocks.computeIfAbsent(channel.eventLoop(), PollClock::new);
+            PollClock pollClock = Objects.requireNonNull(pollClocks.get(channel.eventLoop()));
             var queueTracker = new ReceiveQueueTracker();
             channel.pipeline().addLast(queueTracker);
             if (tls != null) {

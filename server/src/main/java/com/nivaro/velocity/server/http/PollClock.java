@@ -9,6 +9,10 @@ import java.util.concurrent.TimeUnit;
 final class PollClock {
     private static final long INTERVAL_MILLIS = 50;
 
+    /** A shorter delay is ordinary load. */
+    static final long MIN_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private long finishedStallNanos;
     private long previousTickNanos = MonotonicClock.nanoTime();
     private long lastTickNanos = previousTickNanos;
 
@@ -23,8 +27,16 @@ final class PollClock {
         return Math.min(previousTickNanos, nowNanos - ProcessPauses.getMaxDelayNanos(nowNanos));
     }
 
+    /** Returns the total length of the loop's stalls, including one that no tick has ended yet. */
+    long getTotalStallNanos(long nowNanos) {
+        long intervalNanos = nowNanos - lastTickNanos;
+        return finishedStallNanos + (intervalNanos < MIN_STALL_NANOS ? 0 : intervalNanos);
+    }
+
     private void recordTick() {
+        long nowNanos = MonotonicClock.nanoTime();
+        finishedStallNanos = getTotalStallNanos(nowNanos);
         previousTickNanos = lastTickNanos;
-        lastTickNanos = MonotonicClock.nanoTime();
+        lastTickNanos = nowNanos;
     }
 }

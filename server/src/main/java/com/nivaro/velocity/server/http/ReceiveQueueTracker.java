@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.http;
 import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.transport.NettyTransport;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -12,6 +13,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.util.ArrayDeque;
+import java.util.OptionalInt;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,7 @@ final class ReceiveQueueTracker extends ChannelInboundHandlerAdapter {
     private @Nullable Sample currentSample;
 
     private long readBytes;
+    private long readStartOffset;
     private long lastSampleNanos;
 
     /** While the receive queue was full, further input can have waited this long in the sender's buffer. */
@@ -51,6 +54,7 @@ final class ReceiveQueueTracker extends ChannelInboundHandlerAdapter {
         while (!samples.isEmpty() && samples.element().offset <= readBytes) {
             currentSample = samples.remove();
         }
+        readStartOffset = readBytes;
         readBytes += ((ByteBuf) message).readableBytes();
         context.fireChannelRead(message);
     }
@@ -61,8 +65,8 @@ final class ReceiveQueueTracker extends ChannelInboundHandlerAdapter {
             samples.clear();
             currentSample = null;
             maxReadIntervalNanos = 0;
-        } else if (context.channel() instanceof EpollSocketChannel socket && socket.isOpen()) {
-            addSample(socket.fd().intValue());
+        } else {
+            addSample(context.channel());
         }
         context.fireChannelReadComplete();
     }
@@ -77,13 +81,35 @@ final class ReceiveQueueTracker extends ChannelInboundHandlerAdapter {
         return delayNanos;
     }
 
-    private void addSample(int descriptor) {
+    /** Returns the offset in the connection's input of the first byte of the current read. */
+    long getReadStartOffset() {
+        return readStartOffset;
+    }
+
+    long getReadBytes() {
+        return readBytes;
+    }
+
+    /** Returns the bytes that have been read or are known to be in the receive queue. */
+    long countReceivedBytes(Channel channel) {
+        return readBytes + readQueuedBytes(channel).orElse(0);
+    }
+
+    private void addSample(Channel channel) {
         lastSampleNanos = MonotonicClock.nanoTime();
+        readQueuedBytes(channel)
+                .ifPresent(queuedBytes -> samples.add(new Sample(readBytes + queuedBytes, lastSampleNanos)));
+    }
+
+    private static OptionalInt readQueuedBytes(Channel channel) {
+        if (!(channel instanceof EpollSocketChannel socket) || !socket.isOpen()) {
+            return OptionalInt.empty();
+        }
         int[] queuedBytes = new int[1];
         try {
-            if ((int) IOCTL.invokeExact(descriptor, FIONREAD, MemorySegment.ofArray(queuedBytes)) == 0) {
-                samples.add(new Sample(readBytes + queuedBytes[0], lastSampleNanos));
-            }
+            return (int) IOCTL.invokeExact(socket.fd().intValue(), FIONREAD, MemorySegment.ofArray(queuedBytes)) == 0
+                    ? OptionalInt.of(queuedBytes[0])
+                    : OptionalInt.empty();
         } catch (Throwable failure) {
             throw new IllegalStateException("cannot call ioctl(FIONREAD)", failure);
         }

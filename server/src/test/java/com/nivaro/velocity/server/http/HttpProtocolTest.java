@@ -15,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
@@ -33,6 +34,8 @@ class HttpProtocolTest {
     private static final String SHORT_WRITE =
             RawHttpConnection.formatRequest("POST", EVENTS + "?timeout_ms=600", "{\"id\":\"e\",\"fields\":{}}");
     private static final String LONG_WRITE = SHORT_WRITE.replace("timeout_ms=600", "timeout_ms=2000");
+    private static final String LARGE_READ =
+            RawHttpConnection.formatRequest("GET", "/v1/streams/s/keys/card/c?timeout_ms=30", " ".repeat(50_000));
 
     private final ReentrantLock readinessLock = new ReentrantLock();
     private final BufferBudget gatewayBudget = new BufferBudget(BUDGET_BYTES, Duration.ofSeconds(60));
@@ -230,17 +233,74 @@ class HttpProtocolTest {
         http.readResponse().requireProblem(429, "overloaded", "paused or busy");
     }
 
-    /** The write follows once the node has read its socket, as one that a full receive queue held in the sender does. */
+    /** The reads exceed the receive buffer, so the write stays in the send buffer until the stall has ended. */
     @Test
-    @ExpectedToFail(message = "the status of a write that waited in its sender")
     void refusesAWriteThatWaitedInItsSenderForABlockedThread() throws IOException, InterruptedException {
-        sendToBlockedThread(RawHttpConnection.formatRequest("GET", "/healthz", ""), 2200);
-        http.readResponse().requireOk();
-        http.send(LONG_WRITE);
+        int readCount = 8;
+        sendToBlockedThread(LARGE_READ.repeat(readCount) + LONG_WRITE, 2200);
+        readResponses(http, readCount);
 
         assertThat(http.readResponse().status())
                 .as("the status of a write that waited in its sender")
                 .isEqualTo(429);
+        waitUntilWriteIsAdmitted();
+    }
+
+    @Test
+    void chargesNoEarlierStallToAWriteIfTheReceiveQueueHadSpace() throws IOException, InterruptedException {
+        sendToBlockedThread(RawHttpConnection.formatRequest("GET", "/healthz", ""), 2200);
+        http.readResponse().requireOk();
+        http.send(LONG_WRITE);
+
+        assertThat(http.readResponse().status()).isEqualTo(503);
+    }
+
+    /**
+     * The first read is executed for longer than the write's timeout, and the others fill the receive buffer. The
+     * pipelines differ in length, because the node misses the wait only if it empties the socket before the write arrives.
+     */
+    @Test
+    @ExpectedToFail(message = "the statuses of writes that waited in their senders")
+    void refusesAWriteThatWaitedInItsSenderForASlowRequest() throws IOException {
+        String slowRead = RawHttpConnection.formatRequest("GET", "/v1/streams/s/keys/card/c?timeout_ms=2200", "");
+        Map<Integer, RawHttpConnection> connectionByReadCount = new HashMap<>();
+        List<Integer> statuses = new ArrayList<>();
+        try {
+            for (int readCount = 4; readCount <= 12; readCount++) {
+                var connection = new RawHttpConnection(gateway.getAddress().getPort());
+                connectionByReadCount.put(readCount, connection);
+                connection.send(slowRead + LARGE_READ.repeat(readCount) + LONG_WRITE);
+            }
+            for (Map.Entry<Integer, RawHttpConnection> entry : connectionByReadCount.entrySet()) {
+                readResponses(entry.getValue(), entry.getKey() + 1);
+                statuses.add(entry.getValue().readResponse().status());
+            }
+        } finally {
+            for (RawHttpConnection connection : connectionByReadCount.values()) {
+                connection.close();
+            }
+        }
+
+        assertThat(statuses)
+                .as("the statuses of writes that waited in their senders")
+                .containsOnly(429);
+    }
+
+    private static void readResponses(RawHttpConnection connection, int responseCount) throws IOException {
+        for (int index = 0; index < responseCount; index++) {
+            connection.readResponse();
+        }
+    }
+
+    /** The retries are too small to end the charge of a stall by their size. */
+    private void waitUntilWriteIsAdmitted() throws IOException, InterruptedException {
+        int status = 429;
+        for (int attempt = 0; attempt < 600 && status == 429; attempt++) {
+            Thread.sleep(50);
+            http.send(SHORT_WRITE);
+            status = http.readResponse().status();
+        }
+        assertThat(status).isEqualTo(503);
     }
 
     private void sendToBlockedThread(String input, long blockedMillis) throws IOException, InterruptedException {
