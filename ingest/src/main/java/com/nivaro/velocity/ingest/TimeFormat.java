@@ -70,7 +70,7 @@ public record TimeFormat(
         for (TimePattern pattern : patterns) {
             TimePattern.ParsedTime parsed = pattern.parseTime(text);
             if (parsed != null) {
-                long candidate = convertLocalTime(label, parsed.localTime(), findZone(label, text, parsed));
+                long candidate = convertParsedTime(label, text, parsed);
                 if (millis != null && millis != candidate) {
                     throw createInputError(label + " has different meanings under two values of --time-format");
                 }
@@ -87,6 +87,15 @@ public record TimeFormat(
             return parseIsoTime(label, text);
         } catch (DateTimeException _) {
             throw createFormatError(label);
+        }
+    }
+
+    /** A pattern accepts years of up to nine digits. */
+    private long convertParsedTime(String label, String text, TimePattern.ParsedTime parsed) {
+        try {
+            return convertLocalTime(label, parsed.localTime(), findZone(label, text, parsed));
+        } catch (ArithmeticException | DateTimeException _) {
+            throw createInputError(label + " is outside the range of 64-bit epoch milliseconds");
         }
     }
 

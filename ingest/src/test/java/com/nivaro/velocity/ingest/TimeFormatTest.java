@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.ingest.TimeFormat.EpochUnit;
+import com.nivaro.velocity.protocol.VelocityException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
@@ -111,6 +112,18 @@ final class TimeFormatTest {
     })
     void refusesAZoneNameThatIsSharedOrOutOfSeason(String text, ZoneId zone) {
         assertThatThrownBy(() -> parseNamedTime(text, zone)).hasMessageContaining("zone name");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "+999999999-12-31 23:59 UTC,",
+        "+999999999-12-31 23:59 EST,",
+        "+999999999-12-31 23:59 PST, America/Los_Angeles"
+    })
+    void refusesAYearBeyondTheRangeOfEpochMilliseconds(String text, ZoneId zone) {
+        assertThatThrownBy(() -> parseNamedTime(text, zone))
+                .isInstanceOf(VelocityException.class)
+                .hasMessageContaining("time is outside the range");
     }
 
     private static long parseNamedTime(String text, ZoneId zone) {
