@@ -93,6 +93,7 @@ final class ConsumerPositions {
         Map<String, Integer> partitionCounts = new HashMap<>();
         Map<String, String> topicIds;
         Map<TopicPartition, OffsetAndMetadata> committed;
+        Collection<OffsetAndMetadata> groupCommits;
         Map<TopicPartition, Long> earliestOffsets;
         try {
             // The ids come first, so that a topic that is replaced afterwards fails the check before a commit.
@@ -104,6 +105,7 @@ final class ConsumerPositions {
                 partitionCounts.put(topic, infos.size());
             }
             committed = addLeaderEpochs(partitions, consumer.committed(allPartitions, LOOKUP_TIMEOUT));
+            groupCommits = TopicAdmin.getResult(admin.readGroupCommits()).values();
             earliestOffsets = consumer.beginningOffsets(
                     allPartitions.stream()
                             .filter(partition ->
@@ -122,14 +124,15 @@ final class ConsumerPositions {
             TopicStart proposed = new TopicStart(
                     topic.getValue(),
                     System.currentTimeMillis(),
-                    progress.computeStartColumns(committed.values(), converter.getFormat()),
+                    progress.computeStartColumns(committed.values(), groupCommits, converter.getFormat()),
                     topicPartitions.stream()
                             .map(partition -> earliestOffsets.getOrDefault(partition, 0L))
                             .toList());
             TopicStart registered = checkRegistration(
                     topic.getKey(),
                     proposed,
-                    topicPartitions.stream().anyMatch(partition -> committed.get(partition) != null));
+                    topicPartitions.stream().anyMatch(partition -> committed.get(partition) != null),
+                    GroupProgress.hasColumns(committed.values(), converter.getFormat()));
             if (registered == null) {
                 return false;
             } else if (!registered.equals(proposed)) {
@@ -157,6 +160,7 @@ final class ConsumerPositions {
                 progress.setColumnsIfAbsent(partition, earlierStart.columns());
             }
         }
+        progress.inheritLostColumns(partitions, groupCommits, converter.getFormat());
         uninitializedPartitions.clear();
         restartReplacedTopics(topicIds);
         return true;
@@ -207,18 +211,19 @@ final class ConsumerPositions {
     }
 
     /** Returns the group's start in {@code topic}, or null after it has scheduled a retry or found a gap. */
-    private @Nullable TopicStart checkRegistration(String topic, TopicStart proposed, boolean hasOffsets) {
+    private @Nullable TopicStart checkRegistration(
+            String topic, TopicStart proposed, boolean hasOffsets, boolean hasColumns) {
         // A registration is permanent, so it waits until a lost schema has been applied again or dropped.
         boolean isForced = progress.trustsOffsets()
-                || (hasOffsets
-                        && ColumnDigest.isKnown(proposed.columns())
-                        && !proposed.columns().isNewerThan(converter.getFormat()));
+                || (hasOffsets && hasColumns && !proposed.columns().isNewerThan(converter.getFormat()));
         TopicStart registered;
         try {
-            registered = registrations.registerTopic(topic, proposed, hasOffsets, isForced);
+            registered = registrations.registerTopic(topic, proposed, hasOffsets && hasColumns, isForced);
         } catch (VelocityException refusal) {
-            if (refusal.getCode() == ErrorCode.NOT_FOUND) {
-                gapDescription = describeUnknownGroup(topic, hasOffsets, refusal);
+            if (refusal.getCode() == ErrorCode.NOT_FOUND && hasOffsets) {
+                throw new IllegalStateException(describeUnknownColumns(topic, refusal), refusal);
+            } else if (refusal.getCode() == ErrorCode.NOT_FOUND) {
+                gapDescription = describeUnknownGroup(topic, refusal);
             } else if (refusal.isRetryable()) {
                 scheduleLookup(refusal);
             } else {
@@ -302,10 +307,16 @@ final class ConsumerPositions {
         return ResumePoints.createStart(topicId, earliestOffset).createCommit();
     }
 
-    private static String describeUnknownGroup(String topic, boolean hasOffsets, VelocityException refusal) {
-        return ("the group has no offset in topic %s%s, and may not be new: %s. If it has read a topic of this name before, apply the latest schema with `velocity schema apply`, and import any"
+    private static String describeUnknownGroup(String topic, VelocityException refusal) {
+        return ("the group has no offset in topic %s, and may not be new: %s. If it has read a topic of this name before, apply the latest schema with `velocity schema apply`, and import any"
                         + " unread events that Kafka has deleted. In either case, run the connector once with --trust-offsets to start at the earliest offsets")
-                .formatted(topic, hasOffsets ? " that records its fields" : "", refusal.getMessage());
+                .formatted(topic, refusal.getMessage());
+    }
+
+    private static String describeUnknownColumns(String topic, VelocityException refusal) {
+        return ("the group's offsets in topic %s do not record its fields, and it is not registered: %s. Apply the latest schema with `velocity schema apply`. If the offsets were reset or are from release 0.1.0,"
+                        + " reset the group to a time before any lost interval (kafka-consumer-groups.sh --reset-offsets --to-datetime). Then run the connector once with --trust-offsets")
+                .formatted(topic, refusal.getMessage());
     }
 
     private static String describeExpiredOffsets(String topic, List<Integer> partitions) {

@@ -11,8 +11,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * loss can have moved behind them. See journal/kafka-resume.md.
  */
 final class GroupProgress {
+    private static final String OTHER_TOPICS_ADVICE =
+            ", as well as the group's other connectors, and delete the group's offsets in any topic that it no longer reads";
+
     private final boolean trustsOffsets;
     private final Map<TopicPartition, ResumePoints> pointsByPartition = new HashMap<>();
     private final Set<TopicPartition> uncheckedPartitions = new HashSet<>();
@@ -66,9 +71,8 @@ final class GroupProgress {
         ColumnDigest newest = trustsOffsets
                 ? ColumnDigest.fromColumns(format.getStreamName(), format.getColumnNames(), format.getSchemaVersion())
                 : mergeColumns(commits, format);
-        ColumnDigest groupColumns = commits.stream()
-                .filter(Objects::nonNull)
-                .map(commit -> ResumePoints.parse(commit, "").findColumns())
+        ColumnDigest groupColumns = parseCommits(commits)
+                .map(ResumePoints::findColumns)
                 .filter(Objects::nonNull)
                 .filter(ColumnDigest::isKnown)
                 .min(Comparator.comparingInt(ColumnDigest::initialColumnCount))
@@ -89,31 +93,72 @@ final class GroupProgress {
         points.setColumns(Objects.requireNonNullElse(points.findColumns(), columns));
     }
 
+    /**
+     * Gives each of {@code partitions} the columns in {@code groupCommits} if {@code format} lacks any of them. The
+     * commits of other subscriptions affect nothing else.
+     */
+    void inheritLostColumns(
+            Set<TopicPartition> partitions, Collection<OffsetAndMetadata> groupCommits, EventFormat format) {
+        for (TopicPartition partition : partitions) {
+            ResumePoints points = Objects.requireNonNull(pointsByPartition.get(partition));
+            ColumnDigest own = Objects.requireNonNullElseGet(points.findColumns(), () -> createDigest(format));
+            ColumnDigest merged = addLostColumns(own, groupCommits, format);
+            if (!merged.equals(own)) {
+                points.setColumns(merged);
+            }
+        }
+    }
+
     /** Returns the columns for a {@link TopicStart}. Trusted offsets drop the fields and versions that {@code format} lacks. */
-    ColumnDigest computeStartColumns(Collection<OffsetAndMetadata> commits, EventFormat format) {
+    ColumnDigest computeStartColumns(
+            Collection<OffsetAndMetadata> commits, Collection<OffsetAndMetadata> groupCommits, EventFormat format) {
         ColumnDigest merged = mergeColumns(commits, format);
         return trustsOffsets
-                ? ColumnDigest.fromColumns(format.getStreamName(), format.getColumnNames(), 0)
-                        .inheritHistory(merged, false)
-                : merged;
+                ? createDigest(format).inheritHistory(merged, false)
+                : addLostColumns(merged, groupCommits, format);
+    }
+
+    /** Returns whether any of {@code commits} records columns of the stream. Those of 0.2.0 and of a reset do not. */
+    static boolean hasColumns(Collection<OffsetAndMetadata> commits, EventFormat format) {
+        return findNewestColumns(commits, format).isPresent();
+    }
+
+    private ColumnDigest addLostColumns(
+            ColumnDigest own, Collection<OffsetAndMetadata> groupCommits, EventFormat format) {
+        return findNewestColumns(groupCommits, format)
+                .filter(newest ->
+                        !trustsOffsets && newest.isNewerThan(format) && newest.columnCount() >= own.columnCount())
+                .map(newest -> newest.inheritHistory(own, true))
+                .orElse(own);
     }
 
     /** Returns the newest columns in {@code commits}, none of them verified. A new group has those of {@code format}. */
     private static ColumnDigest mergeColumns(Collection<OffsetAndMetadata> commits, EventFormat format) {
-        ColumnDigest current = ColumnDigest.fromColumns(format.getStreamName(), format.getColumnNames(), 0);
-        List<ResumePoints> points = commits.stream()
-                .filter(Objects::nonNull)
-                .map(commit -> ResumePoints.parse(commit, ""))
-                .toList();
-        return points.stream()
+        return findNewestColumns(commits, format)
+                .orElse(
+                        parseCommits(commits).anyMatch(ResumePoints::isEmpty)
+                                ? ColumnDigest.UNKNOWN
+                                : createDigest(format));
+    }
+
+    private static Optional<ColumnDigest> findNewestColumns(Collection<OffsetAndMetadata> commits, EventFormat format) {
+        long streamChecksum = createDigest(format).streamChecksum();
+        return parseCommits(commits)
                 .map(ResumePoints::findColumns)
                 .filter(Objects::nonNull)
-                .filter(columns -> columns.streamChecksum() == current.streamChecksum())
+                .filter(columns -> columns.streamChecksum() == streamChecksum)
                 .sorted(Comparator.comparingInt(ColumnDigest::columnCount)
                         .thenComparingLong(ColumnDigest::schemaVersion))
                 .reduce((earlier, later) -> later.inheritHistory(earlier, true))
-                .orElse(points.stream().anyMatch(ResumePoints::isEmpty) ? ColumnDigest.UNKNOWN : current)
-                .withVerifiedColumns(BigInteger.ZERO);
+                .map(columns -> columns.withVerifiedColumns(BigInteger.ZERO));
+    }
+
+    private static Stream<ResumePoints> parseCommits(Collection<OffsetAndMetadata> commits) {
+        return commits.stream().filter(Objects::nonNull).map(commit -> ResumePoints.parse(commit, ""));
+    }
+
+    private static ColumnDigest createDigest(EventFormat format) {
+        return ColumnDigest.fromColumns(format.getStreamName(), format.getColumnNames(), 0);
     }
 
     boolean trustsOffsets() {
@@ -153,6 +198,18 @@ final class GroupProgress {
             return start;
         });
         return rewindOffsets;
+    }
+
+    /** Throws {@link IllegalStateException} if {@code lineage} lacks records that the group has read with unknown columns. */
+    void requireColumnsOfLostRecords(Lineage lineage) {
+        pointsByPartition.forEach((partition, points) -> {
+            if (!trustsOffsets && points.findColumns() == null && points.hasLostPoints(lineage)) {
+                throw new IllegalStateException(
+                        ("the cluster was restored from a backup, has accepted data loss or is another cluster, and release 0.2.0 has not recorded with which fields the group has read %s;"
+                                        + " apply the latest schema with `velocity schema apply`, and run the connector once with --trust-offsets to read the lost records again")
+                                .formatted(partition));
+            }
+        });
     }
 
     /**
@@ -226,7 +283,8 @@ final class GroupProgress {
             } else if (nextOffsets.containsKey(partition)) {
                 throw new IllegalStateException(
                         ("the group has read %s with %s columns of stream %s, which differ from the cluster's, %s, because a restore has lost schema versions;"
-                                        + " add the lost fields with `velocity schema apply`, and start the connector again. If none is missing, or to drop them, run it once with --trust-offsets")
+                                        + " add the lost fields with `velocity schema apply`, and start the connector again. If none is missing, or to drop them, run it once with --trust-offsets"
+                                        + OTHER_TOPICS_ADVICE)
                                 .formatted(partition, stored.columnCount(), streamName, columnNames));
             }
         });
@@ -258,7 +316,8 @@ final class GroupProgress {
         if (offset < lostVersionEndOffsets.getOrDefault(partition, 0L)) {
             throw new IllegalStateException(
                     ("record %s@%s: %s. The group has read with a higher schema version than the cluster has, as after a restore;"
-                                    + " run `velocity schema apply` with the latest schema, and start the connector again. If the cluster has that schema, run it once with --trust-offsets")
+                                    + " run `velocity schema apply` with the latest schema, and start the connector again. If the cluster has that schema, run it once with --trust-offsets"
+                                    + OTHER_TOPICS_ADVICE)
                             .formatted(partition, offset, rejection.getMessage()));
         }
     }

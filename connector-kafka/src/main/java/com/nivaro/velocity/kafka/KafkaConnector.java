@@ -47,7 +47,7 @@ public record KafkaConnector(ConnectorOptions options, RecordMapping mapping, Co
                 KafkaConsumer<byte[], byte[]> consumer = new KafkaConsumer<>(options.createConsumerConfig())) {
             ConsumerLoop loop = new ConsumerLoop(
                     consumer,
-                    new TopicAdmin.Brokers(admin),
+                    new TopicAdmin.Brokers(admin, options.groupId()),
                     new DeadLetterWriter(producer, options.deadLetterTopic()),
                     mapping,
                     destination,

@@ -142,6 +142,7 @@ final class OffsetCommitter {
         if (lineage.isCompletedExceptionally()) {
             retries.recordFailure(lineage.exceptionNow());
         } else {
+            progress.requireColumnsOfLostRecords(lineage.resultNow());
             positions.rewindAfterDataLoss(progress.applyHistory(lineage.resultNow(), offsets));
         }
     }

@@ -52,7 +52,11 @@ final class ResumePoints {
     private @Nullable ColumnDigest columns;
 
     /** {@code mark} is a result of {@link PackedMarks#packMark}. */
-    private record Point(long offset, String mark) {}
+    private record Point(long offset, String mark) {
+        boolean isLost(Lineage lineage) {
+            return !mark.equals(START_MARK) && !lineage.contains(PackedMarks.unpackMark(mark));
+        }
+    }
 
     ResumePoints(String topicId) {
         this.topicId = topicId;
@@ -148,8 +152,11 @@ final class ResumePoints {
 
     /** Removes the points whose records {@code lineage} may lack, and returns whether there was one. */
     boolean removeLostPoints(Lineage lineage) {
-        return points.removeIf(
-                point -> !point.mark().equals(START_MARK) && !lineage.contains(PackedMarks.unpackMark(point.mark())));
+        return points.removeIf(point -> point.isLost(lineage));
+    }
+
+    boolean hasLostPoints(Lineage lineage) {
+        return points.stream().anyMatch(point -> point.isLost(lineage));
     }
 
     OffsetAndMetadata createCommit() {

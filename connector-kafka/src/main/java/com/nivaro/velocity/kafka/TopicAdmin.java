@@ -9,6 +9,7 @@ import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -30,6 +31,9 @@ interface TopicAdmin {
      */
     CompletableFuture<Map<TopicPartition, OffsetAndMetadata>> readHighWatermarks(Collection<TopicPartition> partitions);
 
+    /** Returns the group's commits in all topics, including those that only its other consumers subscribe to. */
+    CompletableFuture<Map<TopicPartition, OffsetAndMetadata>> readGroupCommits();
+
     /** Waits for {@code answer}, and throws Kafka's own exception. */
     static <T> T getResult(CompletableFuture<T> answer) {
         try {
@@ -39,8 +43,8 @@ interface TopicAdmin {
         }
     }
 
-    /** The brokers of one Kafka cluster. */
-    record Brokers(Admin admin) implements TopicAdmin {
+    /** The brokers of one Kafka cluster, as the consumer group {@code groupId} uses them. */
+    record Brokers(Admin admin, String groupId) implements TopicAdmin {
         @Override
         public CompletableFuture<Map<String, String>> readTopicIds(Collection<TopicPartition> partitions) {
             Set<String> topics = partitions.stream().map(TopicPartition::topic).collect(Collectors.toSet());
@@ -66,6 +70,13 @@ interface TopicAdmin {
                                             entry.getValue().offset(),
                                             entry.getValue().leaderEpoch(),
                                             ""))));
+        }
+
+        @Override
+        public CompletableFuture<Map<TopicPartition, OffsetAndMetadata>> readGroupCommits() {
+            return toFuture(admin.listConsumerGroupOffsets(
+                            groupId, new ListConsumerGroupOffsetsOptions().timeoutMs(TIMEOUT_MILLIS))
+                    .partitionsToOffsetAndMetadata());
         }
 
         private static <T> CompletableFuture<T> toFuture(KafkaFuture<T> future) {

@@ -24,9 +24,10 @@ final class TopicRegistrations {
     /**
      * Returns the start that the group has registered earlier, or otherwise registers and returns {@code proposed}.
      *
-     * @throws VelocityException with {@code NOT_FOUND} if an earlier start may be lost, unless {@code hasOffsets} or {@code isForced}
+     * @param hasColumns whether the group has offsets in {@code topic}, and commits that record its columns
+     * @throws VelocityException with {@code NOT_FOUND} if an earlier start may be lost, unless {@code hasColumns} or {@code isForced}
      */
-    TopicStart registerTopic(String topic, TopicStart proposed, boolean hasOffsets, boolean isForced) {
+    TopicStart registerTopic(String topic, TopicStart proposed, boolean hasColumns, boolean isForced) {
         String value = proposed.formatText();
         try {
             value = destination.registerTopic(topic, value, isForced).join();
@@ -34,7 +35,7 @@ final class TopicRegistrations {
             if (!(failure.getCause() instanceof VelocityException refusal)) {
                 throw failure;
             }
-            if (!(hasOffsets || isForced) || refusal.getCode() != ErrorCode.NOT_FOUND) {
+            if (!(hasColumns || isForced) || refusal.getCode() != ErrorCode.NOT_FOUND) {
                 throw refusal;
             }
             log.writeLine("the group is not registered for topic %s: %s".formatted(topic, refusal.getMessage()));

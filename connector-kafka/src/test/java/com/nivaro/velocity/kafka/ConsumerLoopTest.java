@@ -69,9 +69,11 @@ final class ConsumerLoopTest {
 
     private final Map<TopicPartition, Long> committedOffsets = new HashMap<>();
     private final Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
+    private final Map<TopicPartition, OffsetAndMetadata> otherSubscriptionCommits = new HashMap<>();
     private final List<OffsetAndMetadata> seeks = new ArrayList<>();
     private final List<ErrorCode> registrationFailures = new ArrayList<>();
     private int registrationRequestCount;
+    private boolean storesRegistrations = true;
     private int failedLookupCount;
     private String topicId = "first";
     private long earliestOffset;
@@ -135,6 +137,13 @@ final class ConsumerLoopTest {
                         return CompletableFuture.completedFuture(
                                 Map.of(PARTITION, new OffsetAndMetadata(highWatermark, Optional.of(LEADER_EPOCH), "")));
                     }
+
+                    @Override
+                    public CompletableFuture<Map<TopicPartition, OffsetAndMetadata>> readGroupCommits() {
+                        Map<TopicPartition, OffsetAndMetadata> groupCommits = new HashMap<>(commits);
+                        groupCommits.putAll(otherSubscriptionCommits);
+                        return CompletableFuture.completedFuture(groupCommits);
+                    }
                 },
                 new DeadLetterWriter(producer, "dead"),
                 new RecordMapping(FORMAT, Map.of("time", "none")),
@@ -158,6 +167,9 @@ final class ConsumerLoopTest {
                     @Override
                     public CompletableFuture<String> registerTopic(String topic, String value, boolean isForced) {
                         registrationRequestCount++;
+                        if (!storesRegistrations) {
+                            return CompletableFuture.completedFuture(value);
+                        }
                         return registrationFailures.isEmpty()
                                 ? history.registerSource(topic, value, isForced)
                                 : CompletableFuture.failedFuture(
@@ -354,6 +366,60 @@ final class ConsumerLoopTest {
         consumer.subscribe(List.of(PARTITION.topic(), otherTopic), loop);
         reassignPartition();
         assertThatThrownBy(() -> pollRecord(WITH_FEE.formatted(7))).hasMessageContaining("schema apply");
+    }
+
+    @Test
+    void detectsALostFieldThatTheGroupHasReadOnlyInATopicOfAnotherSubscription() {
+        commitRecord();
+        OffsetAndMetadata withoutField = commits.get(PARTITION);
+        loseRecordWithAddedField();
+        OffsetAndMetadata withField = commits.put(PARTITION, withoutField);
+        otherSubscriptionCommits.put(new TopicPartition("refunds", 0), withField);
+        restartConnector(false, "");
+        assertThatThrownBy(() -> pollRecord(WITH_FEE.formatted(7))).hasMessageContaining("schema apply");
+
+        commits.put(PARTITION, withoutField);
+        restartConnector(false, "fee");
+        commitRecord(WITH_FEE.formatted(7));
+        assertThat(committedOffsets).containsEntry(PARTITION, 2L);
+    }
+
+    /** The backup at offset 1 contains the mark of the commit, and the one at offset 0 does not. */
+    @ParameterizedTest
+    @CsvSource({"0, true", "0, false", "1, false"})
+    void stopsOnceAfterARestoreAtOffsetsOfTheEarlierFormat(long backupOffset, boolean isFirstLevel) {
+        String mark = history.markHistory().getMark();
+        commits.put(PARTITION, new OffsetAndMetadata(7, "velocity1 3:start 7:" + mark));
+        history.forkHistory(backupOffset);
+        storesRegistrations = !isFirstLevel;
+        for (int run = 0; run < 2; run++) {
+            assertThatThrownBy(() -> {
+                        restartConnector(false, "");
+                        loop.pollRecords();
+                    })
+                    .hasMessageContainingAll("schema apply", "--trust-offsets");
+        }
+        restartConnector(true, "fee");
+        assertThat(nextOffset).isEqualTo(backupOffset == 0 ? 3 : 7);
+        loop.drainAndCommit();
+        restartConnector(false, "fee");
+        commitRecord();
+    }
+
+    @Test
+    void registersNoGroupThatHasReadNoRecordSinceItsReset() {
+        commits.put(PARTITION, new OffsetAndMetadata(7));
+        restartConnector(false, "fee");
+        loop.drainAndCommit();
+        history.forkHistory(0);
+        assertThatThrownBy(() -> {
+                    restartConnector(false, "");
+                    loop.pollRecords();
+                })
+                .hasMessageContaining("--reset-offsets");
+        replaceTopicAndDeleteOffsets();
+        restartConnector(false, "");
+        assertThatThrownBy(loop::pollRecords).hasMessageContaining("apply the latest schema");
     }
 
     /** Otherwise an idle consumer's commit would keep stopping the others. */
