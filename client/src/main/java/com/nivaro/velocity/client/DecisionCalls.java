@@ -272,8 +272,7 @@ final class DecisionCalls {
                 .thenCompose(binding -> binding.keyPartition
                         .map(outcomeReader::apply)
                         .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()))
-                        .thenCompose(outcome -> outcome.isEmpty()
-                                        && (binding.mayFollowLoss() || spelling.mayHaveLostQuotedBinding)
+                        .thenCompose(outcome -> needsSearch(spelling, binding, outcome)
                                 ? searchAllPartitions(call, outcomeReader)
                                         .thenApply(outcomes -> outcomes.stream()
                                                 .filter(kept ->
@@ -281,6 +280,13 @@ final class DecisionCalls {
                                                 .findFirst()
                                                 .or(() -> outcomes.stream().findFirst()))
                                 : CompletableFuture.completedFuture(outcome)));
+    }
+
+    /** Once a quoted binding is lost, the retry of its request can bind the unquoted spelling to its own primary key. */
+    private static boolean needsSearch(Spelling spelling, Binding binding, Optional<DecisionResult> outcome) {
+        return outcome.map(found -> spelling.mayHaveLostQuotedBinding
+                        && !found.idempotencyKey().equals(spelling.key))
+                .orElse(binding.mayFollowLoss() || spelling.mayHaveLostQuotedBinding);
     }
 
     /** Finds the outcomes that were kept although their binding was lost. */

@@ -48,6 +48,15 @@ class LostQuotedBindingTest extends FakeClusterFixture {
                 .contains(getCard(key));
     }
 
+    /** A client that sends only the unquoted spelling has repeated the other card's request first. */
+    @Test
+    void findsTheOutcomeOfTheGivenSpellingWhoseBindingNamesTheOtherCard() {
+        bindUnquotedKey(QUOTED_KEY, Timelines.EPOCHS_PER_TIMELINE);
+
+        assertThat(client.findOutcome(STREAM, "refund", "r1").map(DecisionResult::key))
+                .contains(getCard("r1"));
+    }
+
     /** A quoted UUID is not packed, so that spelling is 23 bytes longer. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -109,6 +118,21 @@ class LostQuotedBindingTest extends FakeClusterFixture {
                                 body, new FencingBarrier(), 0, MonotonicClock.nanoTime() + RENEWAL_TIMEOUT.toNanos()))
                 .succeedsWithin(RENEWAL_TIMEOUT)
                 .matches(Optional::isPresent);
+    }
+
+    /** Binds the unquoted spelling, in a partition at {@code epoch}, to the card of {@code targetKey}. */
+    private void bindUnquotedKey(String targetKey, long epoch) {
+        cluster.handler = request -> {
+            if (request.type() == FrameType.READ_BINDING
+                    && PackedText.read(openAtKey(request)).equals("r1")) {
+                request.answerRead(
+                        epoch,
+                        writer -> writer.writeBoolean(true)
+                                .writeVarLong(cluster.layout.findPartition(getCard(targetKey))));
+            } else {
+                answerRequest(request);
+            }
+        };
     }
 
     private static DecisionRequest createRefund(String key, String card) {

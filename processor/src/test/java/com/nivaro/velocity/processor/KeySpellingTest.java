@@ -11,6 +11,7 @@ import com.nivaro.velocity.processor.format.BindingRecord;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.DecisionBody;
 import com.nivaro.velocity.processor.format.SizePrefix;
+import com.nivaro.velocity.processor.request.PreparedWrite;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.SchemaSource;
@@ -69,6 +70,29 @@ class KeySpellingTest {
                     .as("decision id of the other spelling")
                     .isEqualTo(lostId);
         }
+    }
+
+    /** After accepted data loss, a client may not find the binding that tells it the spelling of its outcome. */
+    @ParameterizedTest
+    @CsvSource({"k, c1", "k, c2", "\"k\", c1", "\"k\", c2"})
+    void replaysTheMatchingOutcomeIfAnEarlierReleaseHasStoredBothSpellings(String key, String card) {
+        Map<String, String> keysByCard = Map.of("c1", "k", "c2", "\"k\"");
+        keysByCard.forEach((storedCard, storedKey) -> {
+            PreparedWrite write =
+                    replica.getState().prepareWrite(DECIDE, new ByteReader(encodeRequest(storedKey, storedCard, 5)));
+            ByteWriter entry = TestReplica.beginEntry(NOW);
+            write.writeCommand(new byte[write.getRecordKeys().length][], NOW, entry);
+            replica.applyAsOwner(entry);
+        });
+
+        Answers.Decision retry = Answers.readDecision(
+                replica.executeWrite(DECIDE, encodeRequest(key, card, 5), NOW), requests.getStream());
+
+        ByteReader found = replica.executeRead(READ_OUTCOME, Requests.encodeText(keysByCard.get(card)), NOW);
+        assertThat(found.readBoolean()).isTrue();
+        assertThat(retry).isEqualTo(new Answers.Decision(true, Answers.readOutcome(found, requests.getStream())));
+        assertThatThrownBy(() -> replica.executeWrite(DECIDE, encodeRequest(key, card, 6), NOW))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.IDENTITY_CONFLICT);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package com.nivaro.velocity.processor.request;
 
+import com.nivaro.velocity.processor.format.DecisionBody;
+import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -23,6 +25,13 @@ final class OutcomeKeys {
     /** Returns the outcome among the first {@link #COUNT} records. If an earlier release stored both, each keeps its own. */
     static byte @Nullable [] findOutcome(byte[] @Nullable [] stored) {
         return stored[0] != null ? stored[0] : stored[1];
+    }
+
+    /** Prefers the outcome of {@code body}: a client that finds no quoted binding sends the unquoted spelling for both. */
+    static byte @Nullable [] findOutcome(byte[] @Nullable [] stored, DecisionBody body) {
+        byte[] first = findOutcome(stored);
+        byte[] other = stored[1];
+        return first != null && other != null && !OutcomeRecord.hasBody(first, body) ? other : first;
     }
 
     private static byte[] createKey(String idempotencyKey) {

@@ -65,7 +65,7 @@ record PreparedDecision(
 
     @Override
     public void writeCommand(byte[] @Nullable [] stored, long timeMillis, ByteWriter entry) {
-        byte[] outcome = OutcomeKeys.findOutcome(stored);
+        byte[] outcome = OutcomeKeys.findOutcome(stored, body);
         if (outcome == null) {
             if (availability.tryWriteRefusal(stream, body.decisionId(), timeMillis, entry)) {
                 return;
