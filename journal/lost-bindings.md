@@ -13,14 +13,14 @@ The same key then refunds a charge of another card.
 | The client asks every partition | Released clients do not, and a credential may not see the outcomes of other streams. |
 | **The node asks every partition before it binds a key** | Chosen. It changes no format, and so needs no feature level. |
 
-**Fix.** If the partition of a `BIND` is in a later timeline, the node holds the request (`BindingChecks`). Unless the key is bound, it reads the key's outcome from every partition
+**Fix.** If the partition of a `BIND` is in a later timeline, the node holds the request (`BindingChecks`). Unless the key is bound to a partition that [has its outcome](uncommitted-binding-after-data-loss.md), it reads the key's outcome from every partition
 (`KeptOutcomeCheck`). One for another stream or primary key is an `identity_conflict`. A cluster that began before 0.3.0 can have bound the quoted spelling in another partition,
 so the timeline of that partition counts too, as soon as the metadata has recorded a loss.
 
 **Test.** `IncarnationTest.refusesAKeptOutcomesKeyForAnotherCardAfterItsBindingWasLost` was an expected failure. On six real processes, 21 of 43 kept keys took effect again with release 0.2.0, and 0 of 39 with the fix.
 
 **Cost.** It is permanent, and also follows a backup into a restored cluster: a new key of such a partition takes one read of every partition, and is refused with `no_quorum`
-while any is unavailable. With 24 partitions on a busy machine, the median of 80 serial refunds over HTTP rose from 19 to 24 ms; throughput was not measured. A bound key takes one more read. Guarded appends and clusters without an accepted loss are not affected.
+while any is unavailable. With 24 partitions on a busy machine, the median of 80 serial refunds over HTTP rose from 19 to 24 ms; throughput was not measured. Guarded appends and clusters without an accepted loss are not affected.
 
 **Elsewhere.** A backup cuts bindings after outcomes, so a restore keeps no outcome without its binding. An event's identity is in one partition.
 

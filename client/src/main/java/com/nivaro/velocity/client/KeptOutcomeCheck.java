@@ -42,45 +42,74 @@ final class KeptOutcomeCheck {
     /** See {@link RequestRouter#checkKeptOutcomes}. */
     static CompletableFuture<Optional<Position>> checkDecision(Call call, byte[] body, LossBarrier barrier) {
         DecisionIdentity decision = DecisionIdentity.read(new ByteReader(body));
-        return mayHaveLostBinding(call, decision.idempotencyKey, barrier)
-                .thenCompose(mayBeLost -> mayBeLost
-                        ? findOutcomesOfBothSpellings(call, decision.idempotencyKey)
-                        : CompletableFuture.completedFuture(List.of()))
-                .thenApply(outcomes -> {
-                    Optional<Position> position = outcomes.stream()
-                            .filter(outcome -> decision.hasSameTarget(outcome.identity))
-                            .map(KeptOutcome::position)
-                            .findFirst();
-                    if (!outcomes.isEmpty() && position.isEmpty()) {
-                        throw new VelocityException(
-                                ErrorCode.IDENTITY_CONFLICT,
-                                "the idempotency key has an outcome for another stream or key");
-                    }
-                    return position;
-                });
+        String key = decision.idempotencyKey;
+        return DecisionCalls.findBinding(call, key, ReadOptions.DEFAULTS).thenCompose(binding -> {
+            if (binding.keyPartition().isPresent()) {
+                return checkBoundKey(call, decision, binding, barrier);
+            }
+            return mayHaveLostBinding(call, key, binding, barrier)
+                    .thenCompose(mayBeLost -> mayBeLost
+                            ? searchOutcomes(call, decision)
+                            : CompletableFuture.completedFuture(Optional.empty()));
+        });
     }
 
     /**
-     * A binding that exists decides by itself. An earlier release may have bound the quoted spelling instead. Passes
+     * After a loss, a binding decides by itself only if its target's partition has an outcome. Otherwise it can be a
+     * survivor's uncommitted entry, in place of a lost binding to another target.
+     */
+    private static CompletableFuture<Optional<Position>> checkBoundKey(
+            Call call, DecisionIdentity decision, DecisionCalls.Binding binding, LossBarrier barrier) {
+        if (!binding.mayFollowLoss()) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        return findOutcome(call, binding.keyPartition().orElseThrow(), decision.idempotencyKey)
+                .thenCompose(outcome -> outcome.isPresent()
+                        ? CompletableFuture.completedFuture(
+                                outcome.filter(kept -> decision.hasSameTarget(kept.identity))
+                                        .map(KeptOutcome::position))
+                        : awaitDecisions(call, binding, barrier)
+                                .thenCompose(ignored -> searchOutcomes(call, decision)));
+    }
+
+    private static CompletableFuture<Optional<Position>> searchOutcomes(Call call, DecisionIdentity decision) {
+        return findOutcomesOfBothSpellings(call, decision.idempotencyKey).thenApply(outcomes -> {
+            Optional<Position> position = outcomes.stream()
+                    .filter(outcome -> decision.hasSameTarget(outcome.identity))
+                    .map(KeptOutcome::position)
+                    .findFirst();
+            if (!outcomes.isEmpty() && position.isEmpty()) {
+                throw new VelocityException(
+                        ErrorCode.IDENTITY_CONFLICT, "the idempotency key has an outcome for another stream or key");
+            }
+            return position;
+        });
+    }
+
+    /**
+     * An earlier release may have bound the quoted spelling instead of {@code key}, whose read is {@code binding}. Passes
      * {@code barrier} for the partition of each spelling that may have lost its binding.
      */
-    private static CompletableFuture<Boolean> mayHaveLostBinding(Call call, String key, LossBarrier barrier) {
-        return DecisionCalls.findBinding(call, key, ReadOptions.DEFAULTS).thenCompose(binding -> {
-            if (binding.keyPartition().isPresent()) {
-                return CompletableFuture.completedFuture(false);
-            }
-            String quotedKey = IdempotencyKeys.addQuotes(key);
-            CompletableFuture<Boolean> mayHaveLostQuoted =
-                    !quotedKey.equals(key) && DecisionCalls.isWithinSizeLimit(quotedKey)
-                            ? mayHaveLostBinding(call, quotedKey, barrier)
-                            : CompletableFuture.completedFuture(false);
-            Position position = binding.position();
-            return binding.mayFollowLoss()
-                    ? barrier.awaitDecisions(
-                                    call, position.partition(), position.epoch() / Timelines.EPOCHS_PER_TIMELINE)
-                            .thenCombine(mayHaveLostQuoted, (barrierResult, quotedResult) -> true)
-                    : mayHaveLostQuoted;
-        });
+    private static CompletableFuture<Boolean> mayHaveLostBinding(
+            Call call, String key, DecisionCalls.Binding binding, LossBarrier barrier) {
+        if (binding.keyPartition().isPresent()) {
+            return CompletableFuture.completedFuture(false);
+        }
+        String quotedKey = IdempotencyKeys.addQuotes(key);
+        CompletableFuture<Boolean> mayHaveLostQuoted = !quotedKey.equals(key)
+                        && DecisionCalls.isWithinSizeLimit(quotedKey)
+                ? DecisionCalls.findBinding(call, quotedKey, ReadOptions.DEFAULTS)
+                        .thenCompose(quotedBinding -> mayHaveLostBinding(call, quotedKey, quotedBinding, barrier))
+                : CompletableFuture.completedFuture(false);
+        return binding.mayFollowLoss()
+                ? awaitDecisions(call, binding, barrier)
+                        .thenCombine(mayHaveLostQuoted, (barrierResult, quotedResult) -> true)
+                : mayHaveLostQuoted;
+    }
+
+    private static CompletableFuture<?> awaitDecisions(Call call, DecisionCalls.Binding binding, LossBarrier barrier) {
+        Position position = binding.position();
+        return barrier.awaitDecisions(call, position.partition(), position.epoch() / Timelines.EPOCHS_PER_TIMELINE);
     }
 
     /** A partition returns one outcome, so that of a quoted {@code key} can hide another target's unquoted one. */
@@ -93,19 +122,22 @@ final class KeptOutcomeCheck {
                                         .toList()));
     }
 
-    /** The query names no stream, so it finds the outcomes of all. */
     private static CompletableFuture<List<KeptOutcome>> findOutcomes(Call call, String idempotencyKey) {
+        return DecisionCalls.searchAllPartitions(call, partition -> findOutcome(call, partition, idempotencyKey));
+    }
+
+    /** The query names no stream, so it finds the outcomes of all. */
+    private static CompletableFuture<Optional<KeptOutcome>> findOutcome(
+            Call call, int partition, String idempotencyKey) {
         ByteWriter query = new ByteWriter();
         PackedText.write(query, idempotencyKey);
-        return DecisionCalls.searchAllPartitions(
-                call,
-                partition -> call.submitRead(
-                        FrameType.READ_OUTCOME,
-                        partition,
-                        false,
-                        query,
-                        ReadOptions.DEFAULTS,
-                        (answer, answerPartition, nodeId) -> readOutcomeIdentity(answer, answerPartition)));
+        return call.submitRead(
+                FrameType.READ_OUTCOME,
+                partition,
+                false,
+                query,
+                ReadOptions.DEFAULTS,
+                (answer, answerPartition, nodeId) -> readOutcomeIdentity(answer, answerPartition));
     }
 
     private static Optional<KeptOutcome> readOutcomeIdentity(ByteReader answer, int partition) {

@@ -21,6 +21,7 @@ import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.Token;
+import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
@@ -398,6 +399,35 @@ final class MetadataLossTest {
         // Only a stored binding gives this message.
         assertThatThrownBy(() -> sendReversalStep(FrameType.BIND, "other"))
                 .hasMessageContaining("the idempotency key was used for another request");
+    }
+
+    /** The two steps leave the state of a survivor whose uncommitted binding has replaced a lost one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void prefersAKeptOutcomeToABindingForAnotherCard(boolean isSamePartition) throws IOException {
+        String otherCard = IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> "card-" + index)
+                .filter(card -> (findCardPartition(card) == findCardPartition("card")) == isSamePartition)
+                .findFirst()
+                .orElseThrow();
+        // Node 3 then has every commit.
+        cluster.stopNode(2);
+        sendReversalStep(FrameType.BIND, otherCard);
+        sendReversalStep(FrameType.DECIDE, "card");
+        acceptLossOfTwoDisks();
+
+        assertThatThrownBy(() -> client.decide(
+                        STREAM,
+                        DecisionRequest.of("reverse", "reversal", otherCard).withEventId("charge")))
+                .isInstanceOfSatisfying(
+                        VelocityException.class,
+                        refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.IDENTITY_CONFLICT));
+        assertThat(client.decide(
+                                STREAM,
+                                DecisionRequest.of("reverse", "reversal", "card")
+                                        .withEventId("charge"))
+                        .replayed())
+                .isTrue();
     }
 
     private int findCardPartition(String card) {

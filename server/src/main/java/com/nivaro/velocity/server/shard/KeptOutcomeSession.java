@@ -11,12 +11,13 @@ import java.util.Set;
 
 /**
  * The session of one {@code BIND} that restores the lost binding of the outcome at {@code keptPosition}. That outcome
- * replays even if the partition binds no key for its decision or its spelling.
+ * replays even if the partition binds no key for its decision or its spelling, or has bound it to another target.
  */
 record KeptOutcomeSession(ClientConnection connection, Position keptPosition) implements ClientSession {
     /** A success is replaced too, because it would report the idempotency key as new. */
     private static final Set<Integer> REPLACED_STATUSES = Set.of(
             Responses.STATUS_OK,
+            ErrorCode.IDENTITY_CONFLICT.getWireCode(),
             ErrorCode.UNKNOWN_DECISION.getWireCode(),
             ErrorCode.AGGREGATE_INCOMPLETE.getWireCode(),
             ErrorCode.INVALID_INPUT.getWireCode(),
