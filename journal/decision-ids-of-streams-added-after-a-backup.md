@@ -24,6 +24,9 @@ After a restore of a backup from that time, a version that adds several streams 
 An operator who adds `deposits` first is right after one of them and wrong after the other, so a rule that refuses the wrong order refuses the right one too. The same holds if `deposits` is new, and added before the lost stream.
 `AppendDecisionIdTest` shows the changed id, as expected to fail.
 
+**A restore by 0.2.0** records no `RestoreOrigin`. An independent test of the operator's tools restored so, upgraded, and then applied the latest file, which was accepted and swapped the ids of two streams.
+That stays open as part of the same known issue. The metadata group cannot tell such a cluster from any other upgraded one, where adding two streams at once is plain use. Only the partitions record the restore, and no check was built on them.
+
 **Tests.** `AppendDecisionIdTest`, which failed before, and three cases of `SchemaHistoryTest` for the choice of the rule.
 
 **Cost.** Format 2 of a schema revision, and format 3 of a backup's settings, both only at the second level. The `velocity` command of 0.2.0 can read neither.

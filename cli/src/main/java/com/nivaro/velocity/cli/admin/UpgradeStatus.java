@@ -38,6 +38,15 @@ record UpgradeStatus(FeatureLevels levels, List<ClusterStatus.Node> nodes) {
         }
     }
 
+    /** Throws if a node is known to lack {@code level}, and so could not decode a command with {@code optionName}. */
+    void requireSupport(int level, String optionName) {
+        List<Integer> olderIds = listNodeIds(range -> range != null && range.maxLevel() < level);
+        if (!olderIds.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "%s needs nodes %s to run the new release; upgrade them first".formatted(optionName, olderIds));
+        }
+    }
+
     ClientCommand.Output createOutput() {
         ObjectNode json = JsonNodeFactory.instance
                 .objectNode()

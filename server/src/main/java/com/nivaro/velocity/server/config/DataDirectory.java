@@ -103,7 +103,7 @@ public final class DataDirectory implements AutoCloseable {
         }
         for (Path file : invalidFiles) {
             ChecksummedFile.replaceFile(file, identity.encode());
-            Directories.syncPath(path.resolve(".."));
+            Directories.syncParent(path);
         }
     }
 

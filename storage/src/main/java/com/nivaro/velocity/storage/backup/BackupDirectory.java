@@ -42,7 +42,7 @@ public record BackupDirectory(Path root) {
     /** Creates the directory if it is absent, and excludes other writers until the result is closed. */
     public Closeable lockDirectory() throws IOException {
         PrivateFiles.restrictIfPublic(PrivateFiles.createDirectories(root.resolve(FILES_NAME)));
-        Directories.syncPath(root.resolve(".."));
+        Directories.syncParent(root);
         FileChannel channel =
                 FileChannel.open(PrivateFiles.createFileIfAbsent(root.resolve("lock")), StandardOpenOption.WRITE);
         if (channel.tryLock() == null) {

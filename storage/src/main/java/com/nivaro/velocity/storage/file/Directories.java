@@ -3,6 +3,7 @@ package com.nivaro.velocity.storage.file;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
@@ -33,6 +34,15 @@ public final class Directories {
     public static void syncPath(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path)) {
             channel.force(true);
+        }
+    }
+
+    /** Makes the entry of {@code directory} durable, unless its parent is unreadable, as when another user has created it there. */
+    public static void syncParent(Path directory) throws IOException {
+        try {
+            syncPath(directory.resolve(".."));
+        } catch (AccessDeniedException _) {
+            // Only a user who can read a directory can sync it.
         }
     }
 
