@@ -43,6 +43,11 @@ public final class NettyTransport {
         return channel instanceof EpollSocketChannel socket ? socket.tcpInfo().lastDataRecv() : 0;
     }
 
+    /** Returns how long ago the kernel established {@code channel}, which must not have sent yet, or 0 if that is unknown. */
+    public static long getConnectionAgeMillis(Channel channel) {
+        return channel instanceof EpollSocketChannel socket ? socket.tcpInfo().lastDataSent() : 0;
+    }
+
     /** Returns whether the last read of {@code channel} left its socket empty. Only for the channel's event loop. */
     @SuppressWarnings("deprecation") // Netty returns the handle only as its deprecated supertype.
     public static boolean isInputDrained(Channel channel) {

@@ -115,6 +115,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        long ageMillis = NettyTransport.getConnectionAgeMillis(context.channel());
+        delayTracker.recordConnectTime(MonotonicClock.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis));
+    }
+
+    @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         delayTracker.recordInput();
         long nowNanos = MonotonicClock.nanoTime();

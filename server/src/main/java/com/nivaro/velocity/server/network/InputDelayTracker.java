@@ -45,6 +45,11 @@ public final class InputDelayTracker {
         startNanos = sendNanos;
     }
 
+    /** Counts the first input from {@code connectNanos}, because the connection can have waited in the listener's queue. */
+    public void recordConnectTime(long connectNanos) {
+        backlogStartNanos = Math.min(backlogStartNanos, connectNanos);
+    }
+
     public void recordInput() {
         if (!hasSendTime) {
             beginBacklog();

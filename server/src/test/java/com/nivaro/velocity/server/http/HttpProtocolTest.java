@@ -303,10 +303,35 @@ class HttpProtocolTest {
         assertThat(status).isEqualTo(503);
     }
 
+    /** The listener has the first thread, and each connection the next one, so only the listener's thread is blocked. */
+    @Test
+    void refusesAWriteWhoseConnectionWaitedForABlockedListener() throws IOException, InterruptedException {
+        RawHttpConnection firstConnection = http;
+        try (firstConnection) {
+            blockThread(11, 800, () -> {
+                http = new RawHttpConnection(gateway.getAddress().getPort());
+                http.send(SHORT_WRITE.substring(0, SHORT_WRITE.length() - 1));
+            });
+        }
+        http.send("}");
+
+        http.readResponse().requireProblem(429, "overloaded", "paused or busy");
+    }
+
+    private interface SocketAction {
+        void runAction() throws IOException;
+    }
+
     private void sendToBlockedThread(String input, long blockedMillis) throws IOException, InterruptedException {
         // Connections are assigned to 1 to 4 threads in turn, so the twelfth after this one shares its thread.
+        blockThread(12, blockedMillis, () -> http.send(input));
+    }
+
+    /** Runs {@code action} while it blocks the thread of the connection that is {@code distance} after {@link #http}. */
+    private void blockThread(int distance, long blockedMillis, SocketAction action)
+            throws IOException, InterruptedException {
         http.get("/healthz").requireOk();
-        for (int index = 1; index < 12; index++) {
+        for (int index = 1; index < distance; index++) {
             try (var other = new RawHttpConnection(gateway.getAddress().getPort())) {
                 other.get("/healthz").requireOk();
             }
@@ -316,7 +341,7 @@ class HttpProtocolTest {
             try {
                 probe.send(RawHttpConnection.formatRequest("GET", "/readyz", ""));
                 InProcessCluster.waitUntil("the thread is blocked", readinessLock::hasQueuedThreads);
-                http.send(input);
+                action.runAction();
                 Thread.sleep(blockedMillis);
             } finally {
                 readinessLock.unlock();
