@@ -12,5 +12,4 @@
 
 **Cost.** A group that stopped for a lost field, and whose offsets are then deleted, needs `--trust-offsets` once, also after `schema apply`.
 
-**Elsewhere.** A new cluster accepts every registration. If a group moves to one that lacks a field, and starts without `--trust-offsets`, the field stays registered, and each replacement
-of the topic needs that option. Omitting that registration would make the group look new, and drop the field without an error.
+**Elsewhere.** [A new cluster](kafka-group-on-a-new-cluster.md) accepts every registration.

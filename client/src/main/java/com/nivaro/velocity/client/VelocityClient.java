@@ -266,7 +266,15 @@ public final class VelocityClient implements AutoCloseable {
      */
     public CompletableFuture<String> registerSourceAsync(String stream, String name, String value, boolean isForced) {
         return calls.startCall(
-                "register_source", null, call -> MetadataCalls.registerSource(call, stream, name, value, isForced));
+                "register_source",
+                null,
+                call -> MetadataCalls.registerSource(call, stream, name, value, isForced, false));
+    }
+
+    /** As a forced {@link #registerSourceAsync}, but also replaces a stored value if the cluster has space. */
+    public CompletableFuture<String> replaceSourceAsync(String stream, String name, String value) {
+        return calls.startCall(
+                "register_source", null, call -> MetadataCalls.registerSource(call, stream, name, value, true, true));
     }
 
     /** Returns the time of the cluster. This machine's clock limits it only if the node asked reports no cluster time. */

@@ -213,12 +213,18 @@ final class ConsumerPositions {
     /** Returns the group's start in {@code topic}, or null after it has scheduled a retry or found a gap. */
     private @Nullable TopicStart checkRegistration(
             String topic, TopicStart proposed, boolean hasOffsets, boolean hasColumns) {
-        // A registration is permanent, so it waits until a lost schema has been applied again or dropped.
+        // A registration shows that no field was lost, so it waits until a lost schema has been applied again or
+        // dropped.
         boolean isForced = progress.trustsOffsets()
                 || (hasOffsets && hasColumns && !proposed.columns().isNewerThan(converter.getFormat()));
         TopicStart registered;
         try {
             registered = registrations.registerTopic(topic, proposed, hasOffsets && hasColumns, isForced);
+            // A new cluster also accepts a registration with columns that it lacks.
+            if (progress.trustsOffsets() && registered.columns().isNewerThan(converter.getFormat())) {
+                registered = registrations.replaceColumns(
+                        topic, registered, proposed.columns().inheritHistory(registered.columns(), false));
+            }
         } catch (VelocityException refusal) {
             if (refusal.getCode() == ErrorCode.NOT_FOUND && hasOffsets) {
                 throw new IllegalStateException(describeUnknownColumns(topic, refusal), refusal);

@@ -21,6 +21,9 @@ interface Destination {
     /** See {@link VelocityClient#registerSourceAsync}. */
     CompletableFuture<String> registerTopic(String topic, String value, boolean isForced);
 
+    /** See {@link VelocityClient#replaceSourceAsync}. */
+    CompletableFuture<String> replaceTopic(String topic, String value);
+
     /** One stream of a cluster, as the consumer group {@code groupId} appends to it. */
     record ClusterStream(VelocityClient client, String name, String groupId) implements Destination {
         /** Short, because the request to a silent node stays in flight for this long after each poll. */
@@ -43,7 +46,16 @@ interface Destination {
 
         @Override
         public CompletableFuture<String> registerTopic(String topic, String value, boolean isForced) {
-            return client.registerSourceAsync(name, topic + " " + groupId, value, isForced);
+            return client.registerSourceAsync(name, formatSourceName(topic), value, isForced);
+        }
+
+        @Override
+        public CompletableFuture<String> replaceTopic(String topic, String value) {
+            return client.replaceSourceAsync(name, formatSourceName(topic), value);
+        }
+
+        private String formatSourceName(String topic) {
+            return topic + " " + groupId;
         }
     }
 }

@@ -5,6 +5,7 @@ import com.nivaro.velocity.protocol.VelocityException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /** Keeps the {@link TopicStart} of each topic in the cluster. See journal/kafka-offsets-deleted-with-their-topic.md. */
@@ -29,13 +30,26 @@ final class TopicRegistrations {
      */
     TopicStart registerTopic(String topic, TopicStart proposed, boolean hasColumns, boolean isForced) {
         String value = proposed.formatText();
+        return waitForStart(topic, value, destination.registerTopic(topic, value, isForced), hasColumns || isForced);
+    }
+
+    /** Replaces the columns of {@code registered}, and returns the result. */
+    TopicStart replaceColumns(String topic, TopicStart registered, ColumnDigest columns) {
+        String value = new TopicStart(registered.topicId(), registered.timeMillis(), columns, registered.offsets())
+                .formatText();
+        return waitForStart(topic, value, destination.replaceTopic(topic, value), true);
+    }
+
+    private TopicStart waitForStart(
+            String topic, String proposedValue, CompletableFuture<String> answer, boolean isOptional) {
+        String value = proposedValue;
         try {
-            value = destination.registerTopic(topic, value, isForced).join();
+            value = answer.join();
         } catch (CompletionException failure) {
             if (!(failure.getCause() instanceof VelocityException refusal)) {
                 throw failure;
             }
-            if (!(hasColumns || isForced) || refusal.getCode() != ErrorCode.NOT_FOUND) {
+            if (!isOptional || refusal.getCode() != ErrorCode.NOT_FOUND) {
                 throw refusal;
             }
             log.writeLine("the group is not registered for topic %s: %s".formatted(topic, refusal.getMessage()));

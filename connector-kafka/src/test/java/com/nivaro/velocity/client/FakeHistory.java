@@ -35,8 +35,22 @@ public final class FakeHistory {
                 : CompletableFuture.failedFuture(new VelocityException(ErrorCode.NOT_FOUND, "restored"));
     }
 
+    /** See {@link VelocityClient#replaceSourceAsync}. */
+    public CompletableFuture<String> replaceSource(String name, String value) {
+        registrations.remove(name);
+        return registerSource(name, value, true);
+    }
+
     public long getOffset() {
         return offset;
+    }
+
+    /** Continues as a new cluster, which has never lost anything. */
+    public void replaceCluster() {
+        offset = 0;
+        registrations.clear();
+        timelines.clear();
+        timelines.add(new Timeline(new UUID(3, 0), 0));
     }
 
     /** Loses everything after {@code keptOffset}, and every registration. */

@@ -175,6 +175,11 @@ final class ConsumerLoopTest {
                                 : CompletableFuture.failedFuture(
                                         new VelocityException(registrationFailures.removeFirst(), "refused"));
                     }
+
+                    @Override
+                    public CompletableFuture<String> replaceTopic(String topic, String value) {
+                        return history.replaceSource(topic, value);
+                    }
                 },
                 new GroupProgress(trustsOffsets),
                 Duration.ZERO,
@@ -303,6 +308,20 @@ final class ConsumerLoopTest {
             restartConnector(false, "");
             assertThatThrownBy(() -> pollRecord(VALID)).hasMessageContaining("schema apply");
         }
+        restartConnector(true, "");
+        commitRecord();
+        replaceTopicAndDeleteOffsets();
+        restartConnector(false, "");
+        commitRecord();
+        assertThat(commits.get(PARTITION).offset()).isOne();
+    }
+
+    @Test
+    void dropsAFieldThatANewClusterLacksPermanentlyAfterOneRunWithTrustedOffsets() {
+        loseRecordWithAddedField();
+        history.replaceCluster();
+        restartConnector(false, "");
+        assertThatThrownBy(() -> pollRecord(VALID)).hasMessageContaining("schema apply");
         restartConnector(true, "");
         commitRecord();
         replaceTopicAndDeleteOffsets();

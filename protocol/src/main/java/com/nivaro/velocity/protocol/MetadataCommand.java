@@ -119,17 +119,19 @@ public sealed interface MetadataCommand {
      * Stores {@code registration} unless its source has one.
      *
      * @param isForced whether to store it also if the cluster may have lost an earlier one
+     * @param isReplacement whether to store it also if its source has one
      */
-    record RegisterSource(SourceRegistration registration, boolean isForced) implements MetadataCommand {
+    record RegisterSource(SourceRegistration registration, boolean isForced, boolean isReplacement)
+            implements MetadataCommand {
         private static final int CODE = 40;
 
         public static RegisterSource readBody(ByteReader reader) {
-            return new RegisterSource(SourceRegistration.read(reader), reader.readBoolean());
+            return new RegisterSource(SourceRegistration.read(reader), reader.readBoolean(), reader.readBoolean());
         }
 
         public void writeBody(ByteWriter writer) {
             registration.write(writer);
-            writer.writeBoolean(isForced);
+            writer.writeBoolean(isForced).writeBoolean(isReplacement);
         }
 
         @Override

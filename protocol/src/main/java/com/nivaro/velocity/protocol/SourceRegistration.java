@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records that a connector has begun to read the source {@code name} into a stream. It never changes.
+ * Records that a connector has begun to read the source {@code name} into a stream. Only an explicit replacement changes it.
  *
  * @param value opaque to the cluster
  */

@@ -59,6 +59,13 @@ final class SourceRegistrationTest {
                 assertThat(client.registerSourceAsync(STREAM, "b", "fourth", false)
                                 .join())
                         .isEqualTo("third");
+                assertThat(client.replaceSourceAsync(STREAM, "b", "fifth").join())
+                        .isEqualTo("fifth");
+                InProcessCluster.waitUntil(
+                        "the replacement is visible",
+                        () -> client.registerSourceAsync(STREAM, "b", "sixth", false)
+                                .join()
+                                .equals("fifth"));
             }
         }
     }
@@ -99,11 +106,13 @@ final class SourceRegistrationTest {
                     client.registerSourceAsync(STREAM, name, value, false).join();
                 }
                 assertRefusal(client.registerSourceAsync(STREAM, "d", "", true), ErrorCode.NOT_FOUND);
+                assertRefusal(client.replaceSourceAsync(STREAM, "a", ""), ErrorCode.NOT_FOUND);
                 assertThat(client.registerSourceAsync(STREAM, "a", "", false).join())
                         .isEqualTo(value);
 
                 client.markHistory();
                 assertRefusal(client.registerSourceAsync("logins", "a", "foreign", false), ErrorCode.FORBIDDEN);
+                assertRefusal(client.replaceSourceAsync("logins", "a", "foreign"), ErrorCode.FORBIDDEN);
                 assertThat(otherClient
                                 .registerSourceAsync("logins", "a", "own", false)
                                 .join())

@@ -34,10 +34,11 @@ public final class MetadataCalls {
 
     /** Uses an existing frame type, which a node of 0.2.0 refuses like one at the first level, without disconnecting. */
     public static CompletableFuture<String> registerSource(
-            Call call, String stream, String name, String value, boolean isForced) {
+            Call call, String stream, String name, String value, boolean isForced, boolean isReplacement) {
         ByteWriter body = new ByteWriter();
         int streamId = call.cluster().getStream(stream).getId();
-        new MetadataCommand.RegisterSource(new SourceRegistration(streamId, name, value), isForced).writeBody(body);
+        new MetadataCommand.RegisterSource(new SourceRegistration(streamId, name, value), isForced, isReplacement)
+                .writeBody(body);
         return call.submitWrite(
                         FrameType.MARK_HISTORY,
                         METADATA_PARTITION,

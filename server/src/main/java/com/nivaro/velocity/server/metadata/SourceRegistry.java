@@ -27,10 +27,12 @@ final class SourceRegistry {
         }
         List<SourceRegistration> stored = state.registrations();
         SourceRegistration added = command.registration();
-        if (added.findMatch(stored) != null) {
+        SourceRegistration replaced = added.findMatch(stored);
+        if (replaced != null && !command.isReplacement()) {
             return state;
         }
         // The limits exclude the added registration, so that a source that was refused once is never taken for new.
+        // They also refuse a replacement, which could free space.
         if (countBytes(stored.stream()) >= MAX_TOTAL_BYTES
                 || countBytes(stored.stream().filter(each -> each.streamId() == added.streamId()))
                         >= MAX_STREAM_BYTES) {
@@ -45,7 +47,8 @@ final class SourceRegistry {
                     ErrorCode.NOT_FOUND, "a restore or an accepted data loss has erased the cluster's registrations");
         }
         return state.withRegistrations(
-                Stream.concat(stored.stream(), Stream.of(added)).toList());
+                Stream.concat(stored.stream().filter(each -> !each.equals(replaced)), Stream.of(added))
+                        .toList());
     }
 
     private static int countBytes(Stream<SourceRegistration> registrations) {

@@ -93,12 +93,12 @@ final class MetadataRequests {
                 }));
     }
 
-    /** A registration never changes, so this node's copy answers a repetition without a commit. */
+    /** This node's copy answers a repetition without a commit, so the answer can precede a recent replacement. */
     private void registerSource(
             ClientSession session, long requestId, long deadlineNanos, MetadataCommand.RegisterSource command) {
         SourceRegistration requested = command.registration();
         SourceRegistration stored = requested.findMatch(view.getState().registrations());
-        if (stored != null) {
+        if (stored != null && !command.isReplacement()) {
             Responses.writeAnswer(session.beginResponse(), requestId, stored::write);
         } else {
             submitCommand(
