@@ -187,6 +187,28 @@ class SlowSurvivorTest {
         }
     }
 
+    /** The survivor opens its log with the map of its old disk, and the other two with the current one. */
+    @ParameterizedTest
+    @CsvSource({"0", "1", "2"})
+    void verifiesASurvivorWhoseLogNamesNoVoters(int survivorIndex) {
+        TestGroup moved = new TestGroup(RaftOptions.DEFAULTS, "a", "b", "c", "c", "b");
+        moved.commitValue(1);
+        moved.nodes.subList(1, 3).forEach(node -> node.isRunning = false);
+        moved.getNode(1).reboot();
+        moved.membership = createMembershipAfterTwoMoves(survivorIndex);
+        moved.getReplica(1).setMembership(moved.membership);
+        moved.nodes.subList(3, 5).forEach(TestNode::startWithEmptyDisk);
+        moved.runForMillis(2_000);
+        moved.nodes.subList(3, 5).forEach(node -> node.replica.acceptDataLoss());
+        moved.commitValue(2);
+        moved.getReplica(1).acceptDataLoss();
+        moved.runForMillis(2_000);
+
+        assertThat(moved.getNode(1).isMarkedVerified).as("node 1 is verified").isTrue();
+        assertThat(moved.getReplica(1).getVoterIds()).containsExactlyInAnyOrder(1, 4, 5);
+        assertThat(moved.getNode(1).appliedValues).containsExactly(1, 2);
+    }
+
     @Test
     void replacesVotersInAnEpochThatNoElectionUses() {
         TestGroup moved = startGroupAfterTwoMoves(0);
@@ -215,12 +237,16 @@ class SlowSurvivorTest {
         moved.commitValue(1);
         moved.waitUntil(() -> moved.getReplica(1).getCompletedTargetVersion() == 1);
         moved.nodes.subList(1, 3).forEach(node -> node.isRunning = false);
-        List<Member> voters = new ArrayList<>(List.of(new Member(5, "b"), new Member(4, "c")));
-        voters.add(survivorIndex, new Member(1, "a"));
-        moved.membership = new Membership(voters, 9, voters, 9, List.of(1, 5, 4), 1);
+        moved.membership = createMembershipAfterTwoMoves(survivorIndex);
         moved.getNode(1).reboot();
         moved.nodes.subList(3, 5).forEach(TestNode::startWithEmptyDisk);
         return moved;
+    }
+
+    private static Membership createMembershipAfterTwoMoves(int survivorIndex) {
+        List<Member> voters = new ArrayList<>(List.of(new Member(5, "b"), new Member(4, "c")));
+        voters.add(survivorIndex, new Member(1, "a"));
+        return new Membership(voters, 9, voters, 9, List.of(1, 5, 4), 1);
     }
 
     private void acceptLossWhileAnswersAreDelayed(int survivorId, boolean hasAnswered) {

@@ -35,6 +35,10 @@ final class MembershipChange {
         if (current.isJoint()) {
             return current.hasRemainingVoter(context.getOwnMask()) ? current.leaveJoint() : null;
         }
+        if (log.configurations.lacksCompletedChange()) {
+            // After accepted data loss, a replica that opened this log with an older map assumes that map's voters.
+            return current;
+        }
         Membership membership = context.getMembership();
         if (membership.targetVersion() <= current.getVersion()) {
             return null;
