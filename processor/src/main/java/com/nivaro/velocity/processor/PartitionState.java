@@ -200,7 +200,7 @@ public final class PartitionState implements AutoCloseable {
         return components.progress().getEpoch();
     }
 
-    /** Returns the number of applied commands, plus the offsets skipped after accepted data loss. */
+    /** Returns the number of applied commands, plus the offsets skipped after elections and accepted data loss. */
     public long getOffset() {
         return components.progress().getOffset();
     }

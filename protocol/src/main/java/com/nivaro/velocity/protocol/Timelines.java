@@ -14,6 +14,9 @@ public final class Timelines {
     /** A timeline's first offset is less than this above its base. */
     public static final long MAX_START_OFFSET = MAX_LOST_COMMANDS / 2;
 
+    /** Exceeds the commands that an owner can have uncommitted: 32,768 writes, and 16 MiB of deltas. */
+    private static final long OFFSETS_PER_EPOCH = 1L << 20;
+
     private Timelines() {}
 
     /** Returns the lowest offset that the timeline of {@code offset} can have; 0 before any accepted data loss. */
@@ -28,6 +31,14 @@ public final class Timelines {
     /** Returns how many offsets are skipped between a command of {@code previousEpoch} and one of {@code epoch}. */
     public static long getOffsetGap(long previousEpoch, long epoch) {
         return (epoch / EPOCHS_PER_TIMELINE - previousEpoch / EPOCHS_PER_TIMELINE) * 2 * MAX_LOST_COMMANDS;
+    }
+
+    /**
+     * Returns how many offsets the second feature level skips between two epochs of one timeline. The commands of {@code
+     * epoch} so share no offset with the uncommitted ones of an earlier owner, which accepted data loss can keep instead.
+     */
+    public static long getElectionOffsetGap(long previousEpoch, long epoch) {
+        return getOffsetGap(previousEpoch, epoch) > 0 ? 0 : (epoch - Math.max(previousEpoch, 1)) * OFFSETS_PER_EPOCH;
     }
 
     /** Returns the first epoch of the timeline that has produced the delta with this {@code sequence} number. */

@@ -9,10 +9,18 @@ import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.simulator.cluster.ClusterSettings;
 import com.nivaro.velocity.simulator.cluster.SimulatedNode;
 import com.nivaro.velocity.simulator.history.Operation.AcceptDataLoss;
+import com.nivaro.velocity.simulator.history.Operation.Append;
 import com.nivaro.velocity.simulator.history.Operation.Bounds;
 import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
+import com.nivaro.velocity.simulator.history.Operation.ReadFeed;
+import com.nivaro.velocity.simulator.history.Operation.Refund;
+import com.nivaro.velocity.simulator.history.Response;
+import com.nivaro.velocity.simulator.history.Response.Aggregates;
+import com.nivaro.velocity.simulator.history.Response.FeedPage;
+import com.nivaro.velocity.simulator.history.Response.Outcome;
 import com.nivaro.velocity.simulator.history.Response.Refusal;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -31,23 +39,134 @@ class UncommittedSuffixTest {
     }
 
     @Test
-    @ExpectedToFail(message = "the answer to the token of a lost write")
     void refusesALostTokenIfTheSurvivorLoggedOtherWritesAsTheOwner() {
         assertLostTokenIsRefused(scenario.getOwnerId(0));
     }
 
+    @Test
+    void refusesALostTokenIfTheSurvivorHasRestarted() {
+        SimulatedNode survivor = scenario.cluster.findOwner(0);
+        Position keptPosition = scenario.append(scenario.createCharge(1)).position();
+        isolateAndSendCharges(survivor.getId());
+        scenario.runForMillis(50);
+        survivor.cutPower();
+        Position lostPosition = scenario.append(scenario.createCharge(1)).position();
+        survivor.start();
+        loseOtherDisks(survivor.getId());
+
+        assertTokenIsRefused(lostPosition, survivor.getId());
+        assertTokenIsAccepted(keptPosition, survivor.getId());
+    }
+
+    @Test
+    void acceptsTheTokensOfRetriesOfTheUncommittedWrites() {
+        int survivorId = scenario.getOwnerId(0);
+        Position keptPosition = scenario.append(scenario.createCharge(1)).position();
+        List<Append> charges = isolateAndSendCharges(survivorId);
+        scenario.runForMillis(1_000);
+        scenario.append(scenario.createCharge(1));
+        loseOtherDisks(survivorId);
+
+        List<Position> positions = charges.stream()
+                .map(charge -> scenario.append(charge).original())
+                .toList();
+        assertThat(positions).anyMatch(position -> position.epoch() == keptPosition.epoch());
+        positions.forEach(position -> assertTokenIsAccepted(position, survivorId));
+    }
+
+    @Test
+    void resumesACursorAtTheForkIfTheSurvivorWasAFollower() {
+        assertCursorResumesAtTheFork(scenario.getOwnerId(0) % 3 + 1);
+    }
+
+    @Test
+    @ExpectedToFail(message = "the outcomes that the cursor delivers after the loss")
+    void resumesACursorAtTheForkIfTheSurvivorLoggedOtherOutcomesAsTheOwner() {
+        assertCursorResumesAtTheFork(scenario.getOwnerId(0));
+    }
+
+    /** The survivor receives no acknowledgement, and so has the same state as if its peers had received no entry. */
+    @Test
+    void keepsTokensAndCursorsOfEntriesThatCommittedWithoutTheSurvivorsKnowledge() {
+        int survivorId = scenario.getOwnerId(0);
+        Refund refund = createRefunds(1).getFirst();
+        scenario.cluster.getNodes().stream()
+                .filter(node -> node.getId() != survivorId)
+                .forEach(node -> scenario.network.cutLink(node.getId(), survivorId));
+        scenario.simulation.clients.sendAttempt(refund, survivorId, 100, _ -> {});
+        scenario.runForMillis(50);
+        scenario.network.isolateNode(survivorId);
+        scenario.runForMillis(1_000);
+        List<Outcome> consumed = readFeed(0, survivorId % 3 + 1).outcomes();
+        assertThat(consumed).hasSize(1);
+        loseOtherDisks(survivorId);
+
+        assertTokenIsAccepted(consumed.getFirst().position(), survivorId);
+        assertCursorDeliversTheOtherOutcomes(consumed, survivorId);
+    }
+
+    private void assertCursorResumesAtTheFork(int survivorId) {
+        List<Refund> refunds = createRefunds(8);
+        scenario.refund(refunds.get(0));
+        scenario.runForMillis(50);
+        scenario.network.isolateNode(survivorId);
+        refunds.subList(1, 6)
+                .forEach(refund -> scenario.simulation.clients.sendAttempt(refund, survivorId, 100, _ -> {}));
+        scenario.runForMillis(1_000);
+        refunds.subList(6, 8).forEach(scenario::refund);
+        List<Outcome> consumed = readFeed(0, survivorId % 3 + 1).outcomes();
+        assertThat(consumed).hasSize(3);
+        loseOtherDisks(survivorId);
+
+        assertCursorDeliversTheOtherOutcomes(consumed, survivorId);
+    }
+
+    /** Resumes as a client does, at the lower of its count and the count that the new timeline has inherited. */
+    private void assertCursorDeliversTheOtherOutcomes(List<Outcome> consumed, int nodeId) {
+        FeedPage feed = readFeed(0, nodeId);
+        long skipCount = Math.min(consumed.size(), feed.timelines().get(1).inheritedCount());
+        assertThat(readFeed(skipCount, nodeId).outcomes())
+                .as("the outcomes that the cursor delivers after the loss")
+                .isEqualTo(feed.outcomes().stream()
+                        .filter(outcome -> !consumed.contains(outcome))
+                        .toList());
+    }
+
+    private List<Refund> createRefunds(int count) {
+        List<Append> charges =
+                Stream.generate(() -> scenario.createCharge(1)).limit(count).toList();
+        charges.forEach(scenario::append);
+        return charges.stream().map(scenario::createRefund).toList();
+    }
+
+    private FeedPage readFeed(long skipCount, int nodeId) {
+        var read = new ReadFeed(scenario.findKey(0), skipCount);
+        return (FeedPage)
+                scenario.awaitResponse(callback -> scenario.simulation.clients.execute(read, nodeId, callback));
+    }
+
     private void assertLostTokenIsRefused(int survivorId) {
+        scenario.append(scenario.createCharge(1));
+        isolateAndSendCharges(survivorId);
+        scenario.runForMillis(1_000);
+        Position lostPosition = scenario.append(scenario.createCharge(1)).position();
+        loseOtherDisks(survivorId);
+
+        assertTokenIsRefused(lostPosition, survivorId);
+    }
+
+    private List<Append> isolateAndSendCharges(int nodeId) {
+        scenario.network.isolateNode(nodeId);
+        List<Append> charges =
+                Stream.generate(() -> scenario.createCharge(1)).limit(20).toList();
+        charges.forEach(charge -> scenario.simulation.clients.sendAttempt(charge, nodeId, 100, _ -> {}));
+        return charges;
+    }
+
+    private void loseOtherDisks(int survivorId) {
         List<SimulatedNode> lostNodes = scenario.cluster.getNodes().stream()
                 .filter(node -> node.getId() != survivorId)
                 .toList();
-        scenario.append(scenario.createCharge(1));
-        scenario.network.isolateNode(survivorId);
-        for (int index = 0; index < 20; index++) {
-            scenario.simulation.clients.sendAttempt(scenario.createCharge(1), survivorId, 100, _ -> {});
-        }
-        scenario.runForMillis(1_000);
-        Position lostPosition = scenario.append(scenario.createCharge(1)).position();
-
         for (SimulatedNode node : lostNodes) {
             node.cutPower();
             node.getDisk().wipe();
@@ -55,16 +174,34 @@ class UncommittedSuffixTest {
         scenario.network.healNode(survivorId);
         lostNodes.forEach(SimulatedNode::start);
         scenario.runForMillis(300);
-        for (int partition = 0; partition < ClusterSettings.DEFAULTS.partitionCount(); partition++) {
-            scenario.sendOnce(
-                    new AcceptDataLoss(scenario.findKey(partition)),
-                    lostNodes.getFirst().getId());
-        }
+        acceptDataLoss(lostNodes.getFirst().getId());
+        scenario.runForMillis(300);
+        // A survivor that has restarted is unverified too.
+        acceptDataLoss(survivorId);
         scenario.simulation.waitUntil("every node serves", scenario.cluster::isServing);
+    }
 
-        var read = new ReadAggregates(false, scenario.findKey(0), new Bounds(0, List.of(lostPosition)));
-        assertThat(scenario.sendOnce(read, survivorId))
+    private void acceptDataLoss(int nodeId) {
+        for (int partition = 0; partition < ClusterSettings.DEFAULTS.partitionCount(); partition++) {
+            scenario.sendOnce(new AcceptDataLoss(scenario.findKey(partition)), nodeId);
+        }
+    }
+
+    private void assertTokenIsRefused(Position position, int nodeId) {
+        assertThat(readBothKeys(position, nodeId))
                 .as("the answer to the token of a lost write")
-                .matches(response -> response instanceof Refusal refusal && refusal.code() == ErrorCode.INVALID_TOKEN);
+                .allMatch(response -> response instanceof Refusal refusal && refusal.code() == ErrorCode.INVALID_TOKEN);
+    }
+
+    private void assertTokenIsAccepted(Position position, int nodeId) {
+        assertThat(readBothKeys(position, nodeId)).hasOnlyElementsOfType(Aggregates.class);
+    }
+
+    /** Reads the primary key and the secondary key of the charges, with a token of {@code position}. */
+    private List<Response> readBothKeys(Position position, int nodeId) {
+        Bounds bounds = new Bounds(0, List.of(position));
+        return List.of(
+                scenario.sendOnce(new ReadAggregates(false, scenario.findKey(0), bounds), nodeId),
+                scenario.sendOnce(new ReadAggregates(true, scenario.findKey(1), bounds), nodeId));
     }
 }

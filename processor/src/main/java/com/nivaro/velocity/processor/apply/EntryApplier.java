@@ -164,7 +164,7 @@ public final class EntryApplier {
             }
             index++;
             if (type != CommandType.REFLECTED_OFFSETS) {
-                components.progress().advancePosition(epoch);
+                components.progress().advancePosition(epoch, windows.getRules().isActive());
             }
             if (type == CommandType.APPEND) {
                 components.digest().startHashing();

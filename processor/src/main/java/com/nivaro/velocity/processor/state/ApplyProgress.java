@@ -67,9 +67,10 @@ public final class ApplyProgress {
         return fences;
     }
 
-    public void advancePosition(long entryEpoch) {
+    public void advancePosition(long entryEpoch, boolean hasActiveRules) {
         if (entryEpoch != epoch) {
             offset += Timelines.getOffsetGap(epoch, entryEpoch);
+            offset += hasActiveRules ? Timelines.getElectionOffsetGap(epoch, entryEpoch) : 0;
             epoch = entryEpoch;
         }
         offset++;

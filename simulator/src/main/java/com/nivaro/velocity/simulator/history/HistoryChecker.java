@@ -31,6 +31,7 @@ import com.nivaro.velocity.simulator.history.Response.Bound;
 import com.nivaro.velocity.simulator.history.Response.Decided;
 import com.nivaro.velocity.simulator.history.Response.Done;
 import com.nivaro.velocity.simulator.history.Response.EventLookup;
+import com.nivaro.velocity.simulator.history.Response.FeedPage;
 import com.nivaro.velocity.simulator.history.Response.ReadAnswer;
 import com.nivaro.velocity.simulator.history.Response.ReadHeader;
 import com.nivaro.velocity.simulator.history.Response.Refusal;
@@ -112,7 +113,7 @@ public final class HistoryChecker {
             }
             case Decided answer when !answer.isReplayed() -> checkWriteOrder(answer.position(), exchange);
             case ReadAnswer answer -> checkRead((Read) exchange.operation(), answer, exchange);
-            case Bound _, Decided _, Done _ -> {}
+            case Bound _, Decided _, Done _, FeedPage _ -> {}
         }
         if (exchange.response() instanceof Answer answer) {
             addSeenPosition(answer.position(), exchange);

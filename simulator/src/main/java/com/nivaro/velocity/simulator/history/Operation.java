@@ -94,6 +94,14 @@ public sealed interface Operation {
         }
     }
 
+    /** Reads the outcome feed of the partition of {@code key}, after its first {@code skipCount} outcomes. */
+    record ReadFeed(String key, long skipCount) implements Operation {
+        @Override
+        public String getRoutingKey() {
+            return key;
+        }
+    }
+
     /** What a node sends to the partition of {@code key} before it searches for kept outcomes. */
     record FenceDecisions(String key) implements Operation {
         @Override

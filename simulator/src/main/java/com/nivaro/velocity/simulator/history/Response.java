@@ -2,6 +2,7 @@ package com.nivaro.velocity.simulator.history;
 
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.protocol.Timeline;
 import com.nivaro.velocity.protocol.frame.AggregateValues;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +72,9 @@ public sealed interface Response {
 
     /** The empty answer to an operator command. */
     record Done() implements Response {}
+
+    /** Answers a read of the feed; {@code timelines} count outcomes. */
+    record FeedPage(List<Outcome> outcomes, List<Timeline> timelines) implements Response {}
 
     /** Answers an append; {@code original} is where the event took effect. */
     record Appended(Position position, long asOf, boolean isDuplicate, Position original, AggregateList aggregates)

@@ -1,9 +1,11 @@
 package com.nivaro.velocity.simulator.history;
 
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.Timeline;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.AggregateValues;
@@ -19,6 +21,7 @@ import com.nivaro.velocity.simulator.history.Operation.ExpiringAppend;
 import com.nivaro.velocity.simulator.history.Operation.FenceDecisions;
 import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
 import com.nivaro.velocity.simulator.history.Operation.ReadEvent;
+import com.nivaro.velocity.simulator.history.Operation.ReadFeed;
 import com.nivaro.velocity.simulator.history.Operation.Refund;
 import com.nivaro.velocity.simulator.history.Response.AggregateList;
 import com.nivaro.velocity.simulator.history.Response.Aggregates;
@@ -27,6 +30,7 @@ import com.nivaro.velocity.simulator.history.Response.Bound;
 import com.nivaro.velocity.simulator.history.Response.Decided;
 import com.nivaro.velocity.simulator.history.Response.Done;
 import com.nivaro.velocity.simulator.history.Response.EventLookup;
+import com.nivaro.velocity.simulator.history.Response.FeedPage;
 import com.nivaro.velocity.simulator.history.Response.Outcome;
 import com.nivaro.velocity.simulator.history.Response.ReadHeader;
 import com.nivaro.velocity.simulator.history.Response.Refusal;
@@ -85,6 +89,7 @@ public final class WireFormat {
             case Refund _ -> FrameType.DECIDE;
             case ReadAggregates _ -> FrameType.READ_AGGREGATES;
             case ReadEvent _ -> FrameType.READ_EVENT;
+            case ReadFeed _ -> FrameType.READ_OUTCOME_FEED;
             case FenceDecisions _ -> FrameType.FENCE_DECISIONS;
             case AcceptDataLoss _ -> FrameType.ACCEPT_DATA_LOSS;
         };
@@ -112,6 +117,12 @@ public final class WireFormat {
                 PackedText.write(writeBounds(read.bounds(), writer).writeVarLong(STREAM), formatIdentity(read.id()));
                 PackedText.write(writer, read.card());
             }
+            case ReadFeed read ->
+                writeBounds(Bounds.LINEARIZABLE, writer)
+                        .writeVarLong(STREAM)
+                        .writeVarLong(read.skipCount())
+                        .writeVarLong(Limits.MAX_OUTCOME_FEED_COUNT)
+                        .writeBoolean(true);
             case AcceptDataLoss _, FenceDecisions _ -> {}
         }
         writer.endLengthPrefix(prefixOffset);
@@ -141,6 +152,12 @@ public final class WireFormat {
             case ReadEvent _ ->
                 new EventLookup(
                         readHeader(partition, reader), reader.readBoolean() ? readEvent(partition, reader) : null);
+            case ReadFeed _ -> {
+                readHeader(partition, reader);
+                yield new FeedPage(
+                        reader.readList(in -> readOutcome(partition, in)),
+                        Timeline.readList(reader, Timeline.CURRENT_CLUSTER));
+            }
             case AcceptDataLoss _, FenceDecisions _ -> new Done();
         };
         reader.requireEnd();
