@@ -6,9 +6,9 @@
 
 **Cause.** The node checked its files with the JDK and BoringSSL, which accept that size. OpenSSL's default security level requires 2,048 bits.
 
-**Fix.** `Certificates.requireStrongAlgorithms` refuses a shorter RSA key or a SHA-1 signature anywhere in `tls.certificate`, or in its issuers in `tls.ca`. A first fix checked only the keys in `tls.certificate`; a second test of the tools found the rest. A running node keeps its previous files, and reports the rejection.
+**Fix.** `Certificates.requireStrongAlgorithms` needs one path from the node's certificate through `tls.certificate` and `tls.ca` without a shorter RSA key or a SHA-1 signature. Independent tests found that a first fix checked only the keys in `tls.certificate`, and that a second missed RSASSA-PSS and refused an unused SHA-1 version of an issuer. A running node keeps its previous files, and reports the rejection.
 
-**Test.** `NodeCertificateTest.rejectsAnRsaKeyThatOpenSslCallersRefuse` and `rejectsAnIssuerOrSignatureThatOpenSslCallersRefuse` failed before. On real processes, HTTPS now continues after that rotation.
+**Test.** `NodeCertificateTest.rejectsAnRsaKeyThatOpenSslCallersRefuse`, `rejectsAnIssuerOrSignatureThatOpenSslCallersRefuse` and `needsOneStrongPathToARoot` failed before. On real processes, HTTPS now continues after that rotation.
 
 **Cost.** A node with such a key, issuer or signature does not start, so replace it before the upgrade.
 

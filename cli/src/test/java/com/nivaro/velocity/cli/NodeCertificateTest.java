@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLSocket;
@@ -151,6 +152,38 @@ final class NodeCertificateTest {
         try (NodeTls tls = new NodeTls(otherFiles, "127.0.0.1")) {
             assertThat(tls.hasRejectedFiles()).isFalse();
         }
+    }
+
+    @Test
+    void needsOneStrongPathToARoot(@TempDir Path setupDirectory) throws IOException {
+        String script = """
+                cd "$0"
+                create() { name=$1; shift; openssl req -x509 -noenc -out "$name.pem" "$@"; }
+                create root -newkey rsa:2048 -keyout root.key -subj /CN=root
+                create issuer -newkey rsa:2048 -keyout issuer.key -subj /CN=issuer -CA root.pem -CAkey root.key
+                create retired -key issuer.key -subj /CN=issuer -CA root.pem -CAkey root.key -sha1
+                NODE="-subj /CN=node -addext basicConstraints=CA:FALSE -addext subjectAltName=IP:127.0.0.1"
+                NODE="$NODE -CA issuer.pem -CAkey issuer.key -sigopt rsa_padding_mode:pss"
+                create node -newkey rsa:2048 -keyout node.key $NODE
+                create weak-node -key node.key $NODE -sha1
+                cat retired.pem issuer.pem root.pem > both.pem
+                cat retired.pem root.pem > weak.pem
+                """;
+        Programs.runProgram("sh", "-ec", script, setupDirectory.toString());
+        BiFunction<String, String, NodeTls> createTls = (certificateName, caName) -> new NodeTls(
+                new TlsFiles(
+                        setupDirectory.resolve(certificateName),
+                        setupDirectory.resolve("node.key"),
+                        setupDirectory.resolve(caName)),
+                "127.0.0.1");
+
+        try (NodeTls tls = createTls.apply("node.pem", "both.pem")) {
+            assertThat(tls.hasRejectedFiles()).isFalse();
+        }
+        assertThatThrownBy(() -> createTls.apply("node.pem", "weak.pem").close())
+                .hasMessageContaining("CN=issuer is signed with SHA1withRSA");
+        assertThatThrownBy(() -> createTls.apply("weak-node.pem", "both.pem").close())
+                .hasMessageContaining("CN=node is signed with SHA-1");
     }
 
     /** Python verifies strictly by default from 3.13 on. */

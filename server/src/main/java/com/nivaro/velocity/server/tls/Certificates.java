@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.netty.util.NetUtil;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.security.AlgorithmParameters;
 import java.security.GeneralSecurityException;
 import java.security.InvalidKeyException;
 import java.security.KeyFactory;
@@ -18,8 +19,8 @@ import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.RSAPublicKey;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.security.spec.PSSParameterSpec;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collection;
@@ -93,31 +94,60 @@ final class Certificates {
         trustManager.checkClientTrusted(chain, AUTHENTICATION_TYPE);
     }
 
-    /** Throws if OpenSSL refuses a key or a signature of {@code chain}, or of its issuers in {@code authorities}. */
+    /** Throws unless OpenSSL accepts the keys and signatures of one path from {@code chain} through {@code authorities}. */
     static void requireStrongAlgorithms(X509Certificate[] chain, X509Certificate[] authorities)
-            throws CertificateException {
-        List<X509Certificate> path = new ArrayList<>(List.of(chain));
-        for (int index = 0; index < path.size(); index++) {
-            X509Certificate certificate = path.get(index);
-            for (X509Certificate authority : authorities) {
-                if (!path.contains(authority) && isIssuedBy(certificate, authority)) {
-                    path.add(authority);
+            throws GeneralSecurityException, IOException {
+        requireStrongPath(
+                chain[0],
+                Stream.concat(Arrays.stream(chain), Arrays.stream(authorities)).toList());
+    }
+
+    private static void requireStrongPath(X509Certificate certificate, List<X509Certificate> candidates)
+            throws GeneralSecurityException, IOException {
+        if (certificate.getPublicKey() instanceof RSAPublicKey key
+                && key.getModulus().bitLength() < MIN_RSA_BIT_COUNT) {
+            throw new CertificateException("the RSA key of %s has %s bits; expected at least %s"
+                    .formatted(
+                            certificate.getSubjectX500Principal(),
+                            key.getModulus().bitLength(),
+                            MIN_RSA_BIT_COUNT));
+        }
+        // No caller verifies the signature of a root.
+        if (isIssuedBy(certificate, certificate)) {
+            return;
+        }
+        String algorithm = getSignatureHashName(certificate);
+        if (algorithm.startsWith("SHA1") || algorithm.equals("SHA-1")) {
+            throw new CertificateException("%s is signed with %s; expected SHA-256 or stronger"
+                    .formatted(certificate.getSubjectX500Principal(), algorithm));
+        }
+        List<X509Certificate> others =
+                candidates.stream().filter(other -> !other.equals(certificate)).toList();
+        CertificateException weakness = null;
+        for (X509Certificate issuer : others) {
+            if (isIssuedBy(certificate, issuer)) {
+                try {
+                    requireStrongPath(issuer, others);
+                    return;
+                } catch (CertificateException failure) {
+                    weakness = failure;
                 }
             }
-            // No caller verifies the signature of a root.
-            if (certificate.getSigAlgName().startsWith("SHA1") && !isIssuedBy(certificate, certificate)) {
-                throw new CertificateException("%s is signed with %s; expected SHA-256 or stronger"
-                        .formatted(certificate.getSubjectX500Principal(), certificate.getSigAlgName()));
-            }
-            if (certificate.getPublicKey() instanceof RSAPublicKey key
-                    && key.getModulus().bitLength() < MIN_RSA_BIT_COUNT) {
-                throw new CertificateException("the RSA key of %s has %s bits; expected at least %s"
-                        .formatted(
-                                certificate.getSubjectX500Principal(),
-                                key.getModulus().bitLength(),
-                                MIN_RSA_BIT_COUNT));
-            }
         }
+        if (weakness != null) {
+            throw weakness;
+        }
+    }
+
+    /** Returns a name that starts with the hash function's. RSASSA-PSS has that in its parameters. */
+    private static String getSignatureHashName(X509Certificate certificate)
+            throws GeneralSecurityException, IOException {
+        if (!certificate.getSigAlgName().equals("RSASSA-PSS")) {
+            return certificate.getSigAlgName();
+        }
+        AlgorithmParameters parameters = AlgorithmParameters.getInstance("RSASSA-PSS");
+        parameters.init(certificate.getSigAlgParams());
+        return parameters.getParameterSpec(PSSParameterSpec.class).getDigestAlgorithm();
     }
 
     static X509ExtendedTrustManager createTrustManager(X509Certificate[] authorities)
