@@ -8,4 +8,20 @@
   The check of a quoted `BIND` that finds an outcome also searches the unquoted spelling, because one partition can hold both.
 - **Test.** Four cases of `LostQuotedBindingTest` failed before the fix. On six real processes, 9 of 41 such retries failed before it, and none with it.
 - **Cost.** A new key with quotes whose partition has lost data takes two more refused writes, each with a read of every partition. Its lookup needs every partition.
-- **What remains.** Before `upgrade finalize` the retry is still refused, because a node of 0.2.0 would store the quoted binding. Java clients of earlier releases choose the spelling themselves.
+
+## Clients that choose the other spelling
+
+- **Found by** reading, and then shown on six real processes.
+- **Symptom.** With one binding lost, a Java client of 0.2.0 sent both retries with the same spelling, and 15 of 41 got `identity_conflict`. Such a retry could also bind the unquoted spelling to its own card.
+  The other card's retry was then refused through HTTP too, and its lookup returned the wrong outcome.
+- **Fix.** If the other spelling's binding may be lost, a `BIND` succeeds whenever its own target has an outcome (`KeptOutcomeCheck.findOwnOutcome`). A partition that has both outcomes replays the one that matches the request.
+  A lookup that finds the other spelling's outcome searches all partitions for its own.
+- **Test.** Five more cases of `LostQuotedBindingTest` and two of `KeySpellingTest` failed before. On real processes, all 41 retries now replay, and a third card is still refused.
+- **Cost.** After accepted data loss in a cluster that began before 0.3.0, the retry of a bound key takes one more read, or three if the other spelling's partition has lost data.
+
+## What remains
+
+| Case | Why | Test |
+|---|---|---|
+| Before `upgrade finalize`, the retry of the quoted key is still refused | An owner of 0.2.0 would store a quoted binding, and knows only the spelling that it gets, so it would decide again | `LostQuotedBindingTest.keepsNoOutcomeOfTheOtherSpellingForABoundKeyAtTheFirstLevel` |
+| A lookup by a Java client of an earlier release finds no outcome, or that of the other spelling | It follows the bindings by itself. For a lost one, a node would have to search all partitions in each `READ_BINDING`, which its own search also uses. That was not built | `MetadataLossTest.leadsAnEarlierClientToAKeptOutcomeWhoseBindingWasLost`, expected to fail |

@@ -6,6 +6,7 @@ import com.nivaro.velocity.client.internal.codec.ReadHeader;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -45,7 +46,10 @@ final class KeptOutcomeCheck {
         String key = decision.idempotencyKey;
         return DecisionCalls.findBinding(call, key, ReadOptions.DEFAULTS).thenCompose(binding -> {
             if (binding.keyPartition().isPresent()) {
-                return checkBoundKey(call, decision, binding, barrier);
+                return findOwnOutcome(call, decision)
+                        .thenCompose(position -> position.isPresent()
+                                ? CompletableFuture.completedFuture(position)
+                                : checkBoundKey(call, decision, binding, barrier));
             }
             return mayHaveLostBinding(call, key, binding, barrier)
                     .thenCompose(mayBeLost -> mayBeLost
@@ -73,16 +77,47 @@ final class KeptOutcomeCheck {
     }
 
     private static CompletableFuture<Optional<Position>> searchOutcomes(Call call, DecisionIdentity decision) {
-        return findOutcomesOfBothSpellings(call, decision.idempotencyKey).thenApply(outcomes -> {
+        return findOutcomesOfBothSpellings(call, decision.idempotencyKey).thenCompose(outcomes -> {
             Optional<Position> position = outcomes.stream()
                     .filter(outcome -> decision.hasSameTarget(outcome.identity))
                     .map(KeptOutcome::position)
                     .findFirst();
-            if (!outcomes.isEmpty() && position.isEmpty()) {
-                throw new VelocityException(
-                        ErrorCode.IDENTITY_CONFLICT, "the idempotency key has an outcome for another stream or key");
+            if (outcomes.isEmpty() || position.isPresent()) {
+                return CompletableFuture.completedFuture(position);
             }
-            return position;
+            return findOwnOutcome(call, decision)
+                    .thenApply(own -> Optional.of(own.orElseThrow(() -> new VelocityException(
+                            ErrorCode.IDENTITY_CONFLICT,
+                            "the idempotency key has an outcome for another stream or key"))));
+        });
+    }
+
+    /**
+     * An earlier release may have decided each spelling for its own target. Once one binding is lost, both retries
+     * can arrive with the other spelling. Before the second feature level, an owner may know only the spelling that it gets.
+     */
+    private static CompletableFuture<Optional<Position>> findOwnOutcome(Call call, DecisionIdentity decision) {
+        String key = decision.idempotencyKey;
+        String otherKey = IdempotencyKeys.getOtherSpelling(key);
+        if (!DecisionCalls.isWithinSizeLimit(otherKey)
+                || call.cluster().getSchema().streams().stream()
+                        .noneMatch(SchemaDescriptor.Stream::mayHaveQuotedKeys)) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        int partition = call.cluster().getLayout().findPartition(decision.primaryKey);
+        return DecisionCalls.findBinding(call, otherKey, ReadOptions.DEFAULTS).thenCompose(otherBinding -> {
+            if (otherBinding.keyPartition().isPresent() || !otherBinding.mayFollowLoss()) {
+                return CompletableFuture.completedFuture(Optional.empty());
+            }
+            return findOutcome(call, partition, key)
+                    .thenCombine(
+                            findOutcome(call, partition, otherKey),
+                            (given, other) -> Stream.concat(given.stream(), other.stream())
+                                    .filter(kept -> decision.hasSameTarget(kept.identity)
+                                            && (otherBinding.isSecondLevel()
+                                                    || kept.identity.idempotencyKey.equals(key)))
+                                    .map(KeptOutcome::position)
+                                    .findFirst());
         });
     }
 

@@ -7,6 +7,7 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.SchemaDescriptor.Field;
 import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
@@ -28,6 +29,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LostQuotedBindingTest extends FakeClusterFixture {
     private static final String QUOTED_KEY = "\"r1\"";
     private static final Duration RENEWAL_TIMEOUT = Duration.ofMinutes(1);
+
+    private volatile boolean isSecondLevel = true;
 
     @BeforeEach
     void setHandler() {
@@ -51,10 +54,49 @@ class LostQuotedBindingTest extends FakeClusterFixture {
     /** A client that sends only the unquoted spelling has repeated the other card's request first. */
     @Test
     void findsTheOutcomeOfTheGivenSpellingWhoseBindingNamesTheOtherCard() {
-        bindUnquotedKey(QUOTED_KEY, Timelines.EPOCHS_PER_TIMELINE);
+        bindSpelling("r1", QUOTED_KEY, Timelines.EPOCHS_PER_TIMELINE);
 
         assertThat(client.findOutcome(STREAM, "refund", "r1").map(DecisionResult::key))
                 .contains(getCard("r1"));
+    }
+
+    /** A client of release 0.2.0 finds no quoted binding, and sends the unquoted spelling for both cards. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, Timelines.EPOCHS_PER_TIMELINE})
+    void keepsTheOutcomesOfBothCardsWhicheverOneTheUnquotedSpellingIsBoundTo(long epoch) {
+        for (String targetKey : List.of(QUOTED_KEY, "r1")) {
+            bindSpelling("r1", targetKey, epoch);
+
+            assertThat(checkKey("r1", getCard(QUOTED_KEY)).join()).isPresent();
+            assertThat(checkKey("r1", findCard(2)).join()).isEmpty();
+        }
+        bindSpelling("r1", QUOTED_KEY, epoch);
+        assertThat(checkKey("r1", getCard("r1")).join()).isPresent();
+    }
+
+    /** A client of release 0.2.0 finds only the quoted binding, and sends that spelling for both cards. */
+    @Test
+    void keepsTheUnquotedOutcomeIfOnlyTheQuotedSpellingIsBound() {
+        bindSpelling(QUOTED_KEY, QUOTED_KEY, 1);
+
+        assertThat(checkKey(QUOTED_KEY, getCard("r1")).join()).isPresent();
+        assertThat(checkKey(QUOTED_KEY, findCard(2)).join()).isEmpty();
+    }
+
+    /** An owner of release 0.2.0 would not find the outcome under the unquoted spelling, and would decide again. */
+    @Test
+    void keepsNoOutcomeOfTheOtherSpellingForABoundKeyAtTheFirstLevel() {
+        isSecondLevel = false;
+        bindSpelling("r1", "r1", 1);
+
+        assertThat(checkKey("r1", getCard(QUOTED_KEY)).join()).isEmpty();
+    }
+
+    @Test
+    void findsTheQuotedOutcomeInAPartitionThatHasBoth() {
+        storeBothOutcomesInPartition(1);
+
+        assertThat(checkKey("r1", getCard(QUOTED_KEY)).join()).isPresent();
     }
 
     /** A quoted UUID is not packed, so that spelling is 23 bytes longer. */
@@ -102,15 +144,7 @@ class LostQuotedBindingTest extends FakeClusterFixture {
 
     @Test
     void findsTheUnquotedOutcomeInAPartitionThatHasBoth() {
-        cluster.handler = request -> {
-            if (request.type() == FrameType.FENCE_DECISIONS) {
-                request.answer(writer -> {});
-            } else if (request.type() == FrameType.READ_OUTCOME && request.partition() == 0) {
-                request.answerRead(writer -> writeOutcome(writer, PackedText.read(openAtKey(request))));
-            } else {
-                answerRequest(request);
-            }
-        };
+        storeBothOutcomesInPartition(0);
         byte[] body = writeIdentity(new ByteWriter(), QUOTED_KEY, getCard("r1")).toByteArray();
 
         assertThat(new RequestRouter(client)
@@ -120,11 +154,32 @@ class LostQuotedBindingTest extends FakeClusterFixture {
                 .matches(Optional::isPresent);
     }
 
-    /** Binds the unquoted spelling, in a partition at {@code epoch}, to the card of {@code targetKey}. */
-    private void bindUnquotedKey(String targetKey, long epoch) {
+    private void storeBothOutcomesInPartition(int partition) {
+        cluster.handler = request -> {
+            if (request.type() == FrameType.FENCE_DECISIONS) {
+                request.answer(writer -> {});
+            } else if (request.type() == FrameType.READ_OUTCOME && request.partition() == partition) {
+                request.answerRead(writer -> writeOutcome(writer, PackedText.read(openAtKey(request))));
+            } else {
+                answerRequest(request);
+            }
+        };
+    }
+
+    private CompletableFuture<Optional<Position>> checkKey(String key, String card) {
+        return new RequestRouter(client)
+                .checkKeptOutcomes(
+                        writeIdentity(new ByteWriter(), key, card).toByteArray(),
+                        new FencingBarrier(),
+                        0,
+                        MonotonicClock.nanoTime() + RENEWAL_TIMEOUT.toNanos());
+    }
+
+    /** Binds {@code boundKey}, in a partition at {@code epoch}, to the card of {@code targetKey}. */
+    private void bindSpelling(String boundKey, String targetKey, long epoch) {
         cluster.handler = request -> {
             if (request.type() == FrameType.READ_BINDING
-                    && PackedText.read(openAtKey(request)).equals("r1")) {
+                    && PackedText.read(openAtKey(request)).equals(boundKey)) {
                 request.answerRead(
                         epoch,
                         writer -> writer.writeBoolean(true)
@@ -167,7 +222,7 @@ class LostQuotedBindingTest extends FakeClusterFixture {
         if (request.type() == FrameType.READ_BINDING) {
             request.answerRead(
                     Timelines.EPOCHS_PER_TIMELINE,
-                    writer -> writer.writeBoolean(false).writeBoolean(true));
+                    writer -> writer.writeBoolean(false).writeBoolean(isSecondLevel));
         } else if (request.type() == FrameType.READ_OUTCOME) {
             request.answerRead(
                     request.partition() > 1
