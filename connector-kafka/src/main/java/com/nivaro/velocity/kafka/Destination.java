@@ -15,6 +15,9 @@ interface Destination {
     /** See {@link VelocityClient#refreshSchemaAsync}. */
     CompletableFuture<SchemaDescriptor> refreshSchema();
 
+    /** Returns the version of {@link VelocityClient#getSchema}, which an accepted data loss can lower. */
+    long getSchemaVersion();
+
     /** See {@link VelocityClient#markHistoryAsync}. */
     CompletableFuture<Lineage> markHistory();
 
@@ -37,6 +40,11 @@ interface Destination {
         @Override
         public CompletableFuture<SchemaDescriptor> refreshSchema() {
             return client.refreshSchemaAsync(SCHEMA_TIMEOUT);
+        }
+
+        @Override
+        public long getSchemaVersion() {
+            return client.getSchema().version();
         }
 
         @Override

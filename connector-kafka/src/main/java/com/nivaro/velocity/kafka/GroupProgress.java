@@ -311,9 +311,14 @@ final class GroupProgress {
                 .orElse(Integer.MAX_VALUE);
     }
 
-    /** Throws {@link IllegalStateException} if a lost schema version may have accepted the rejected record. */
-    void requireNoLostVersion(TopicPartition partition, long offset, VelocityException rejection) {
-        if (offset < lostVersionEndOffsets.getOrDefault(partition, 0L)) {
+    /**
+     * Throws {@link IllegalStateException} if a lost schema version may have accepted the rejected record.
+     *
+     * @param hasVersionDecreased whether the cluster has lost a version with which this process has converted records
+     */
+    void requireNoLostVersion(
+            TopicPartition partition, long offset, VelocityException rejection, boolean hasVersionDecreased) {
+        if (hasVersionDecreased || offset < lostVersionEndOffsets.getOrDefault(partition, 0L)) {
             throw new IllegalStateException(
                     ("record %s@%s: %s. The group has read with a higher schema version than the cluster has, as after a restore;"
                                     + " run `velocity schema apply` with the latest schema, and start the connector again. If the cluster has that schema, run it once with --trust-offsets"

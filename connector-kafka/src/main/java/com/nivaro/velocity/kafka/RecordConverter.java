@@ -39,6 +39,9 @@ final class RecordConverter {
     /** Since the mapping was created. */
     private long convertedCount;
 
+    /** A record in flight can have been converted with it. */
+    private long highestSchemaVersion;
+
     private boolean hasCheckedSources;
 
     private record Batch(RecordBatch records, CompletableFuture<SchemaDescriptor> schema) {}
@@ -145,7 +148,10 @@ final class RecordConverter {
     void checkRejection(ConsumerRecord<byte[], byte[]> record, VelocityException cause) {
         if (mapping.isValidWithout(record, List.of())) {
             progress.requireNoLostVersion(
-                    new TopicPartition(record.topic(), record.partition()), record.offset(), cause);
+                    new TopicPartition(record.topic(), record.partition()),
+                    record.offset(),
+                    cause,
+                    destination.getSchemaVersion() < highestSchemaVersion);
         }
         addedColumns.checkRejection(record, cause);
     }
@@ -199,6 +205,7 @@ final class RecordConverter {
     }
 
     private void followSchema(SchemaDescriptor schema) {
+        highestSchemaVersion = Math.max(highestSchemaVersion, schema.version());
         RecordMapping newest = mapping.withSchema(schema);
         if (!newest.equals(mapping)) {
             mapping = newest;

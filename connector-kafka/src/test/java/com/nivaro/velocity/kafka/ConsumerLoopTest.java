@@ -160,6 +160,11 @@ final class ConsumerLoopTest {
                     }
 
                     @Override
+                    public long getSchemaVersion() {
+                        return schema.resultNow().version();
+                    }
+
+                    @Override
                     public CompletableFuture<Lineage> markHistory() {
                         return CompletableFuture.completedFuture(history.markHistory());
                     }
@@ -841,6 +846,18 @@ final class ConsumerLoopTest {
         acknowledgesDeadLetters = true;
         loop.pollRecords();
         assertThat(producer.history()).hasSize(1);
+    }
+
+    @Test
+    void deadLettersNoRecordInFlightWhoseSchemaVersionIsLost() {
+        acknowledgesDeadLetters = true;
+        restartConnector(false, "fee");
+        pollRecord(WITH_FEE.formatted(7));
+        schema = CompletableFuture.completedFuture(RecordMappingTest.createSchema(1));
+        appends.getLast().completeExceptionally(new VelocityException(ErrorCode.INVALID_INPUT, "unknown field 'fee'"));
+
+        assertThatThrownBy(loop::pollRecords).hasMessageContainingAll("charges-0@0", "schema apply");
+        assertThat(producer.history()).isEmpty();
     }
 
     @ParameterizedTest
