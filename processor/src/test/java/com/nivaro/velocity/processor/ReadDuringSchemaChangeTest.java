@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.processor.request.PreparedRead;
 import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.state.TimeSteps;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -93,6 +95,18 @@ class ReadDuringSchemaChangeTest {
         applyVersion(TEXT.replace("retention: 2h", "retention: 9h"), EXPIRY_TIME);
 
         assertThat(isEventFound(EXPIRY_TIME + 1)).isFalse();
+    }
+
+    /** A change of owner can postpone the next entry. */
+    @Test
+    void delaysTheReadOfAnEventThatExpiresLongAfterTheLastEntry() {
+        long logTime = EXPIRY_TIME - 9_000;
+        ByteWriter entry = TestReplica.beginEntry(logTime);
+        TimeSteps.writeLagCommand(0, logTime, false, entry);
+        replica.applyEntry(entry, null);
+
+        assertThat(awaitsLogTime(EXPIRY_TIME - 1)).isFalse();
+        assertThat(awaitsLogTime(EXPIRY_TIME)).isTrue();
     }
 
     private boolean awaitsLogTime(long asOf) {

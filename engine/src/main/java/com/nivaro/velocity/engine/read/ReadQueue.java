@@ -10,6 +10,7 @@ import com.nivaro.velocity.engine.request.Request;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.request.PreparedRead;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -352,6 +353,13 @@ public final class ReadQueue {
         });
     }
 
+    /** A bounded-stale read needs no majority, so it does not wait for an entry that may not come. */
+    private boolean canAnswerAtLogTime(PendingRead read, long stalenessMillis, long nowNanos) {
+        return TimeUnit.MILLISECONDS.toNanos(stalenessMillis) <= read.bounds.maxStalenessNanos()
+                && (primaryFreshness.raft().getOwnerNodeId() == NodeAddress.NO_NODE
+                        || nowNanos >= read.partialAnswerNanos);
+    }
+
     private void awaitLogTime(PendingRead read, long nowNanos) {
         logTimeRequester.requestLogTime(nowNanos);
         if (nowNanos < read.request.deadlineNanos()) {
@@ -369,9 +377,14 @@ public final class ReadQueue {
             List<Integer> missingSources,
             long nowNanos) {
         long asOf = Math.max(state.getLogTime(), context.clock().getTimeMillis());
+        long stalenessMillis = isStale ? staleness.computeMillis(read.freshness, asOf, nowNanos) : 0;
         if (read.prepared.awaitsLogTime(stored, asOf)) {
-            awaitLogTime(read, nowNanos);
-            return;
+            stalenessMillis += asOf - state.getLogTime();
+            asOf = state.getLogTime();
+            if (!isStale || !canAnswerAtLogTime(read, stalenessMillis, nowNanos)) {
+                awaitLogTime(read, nowNanos);
+                return;
+            }
         }
         VelocityException readRefusal = read.prepared.findRefusal(stored, asOf);
         if (readRefusal != null) {
@@ -381,8 +394,7 @@ public final class ReadQueue {
         ByteWriter writer = read.request.beginResponse();
         int prefixOffset = Responses.beginAnswer(writer, read.request.id());
         writer.writeVarLong(state.getEpoch()).writeVarLong(state.getOffset()).writeVarLong(asOf);
-        writer.writeBoolean(isStale)
-                .writeVarLong(isStale ? staleness.computeMillis(read.freshness, asOf, nowNanos) : 0);
+        writer.writeBoolean(isStale).writeVarLong(stalenessMillis);
         int bodyOffset = writer.getSize();
         read.prepared.writeAnswer(stored, asOf, writer);
         if (read.prepared.hasAggregates() && context.clock().findProblem(state.getLogTime()) != null) {

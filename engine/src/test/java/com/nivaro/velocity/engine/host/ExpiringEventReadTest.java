@@ -89,6 +89,22 @@ class ExpiringEventReadTest {
         assertThat(awaitMissedEvents(reader, EVENT_COUNT)).hasSize(EVENT_COUNT);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void answersABoundedStaleReadAtLogTimeWhileItIsCutOff(int shardIndex) {
+        BenchmarkShard reader = group.shards.get(shardIndex);
+        runUntil(firstExpiryTime + EVENT_COUNT);
+        group.areLinksCut = true;
+
+        sendReads(reader, 60_000);
+        assertThat(awaitMissedEvents(reader, EVENT_COUNT)).isEmpty();
+
+        // The last entry is older than this bound, although the last proof is not.
+        sendReads(reader, FIRST_EXPIRY_DELAY_MILLIS);
+        assertThatThrownBy(() -> awaitMissedEvents(reader, EVENT_COUNT))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.NO_QUORUM);
+    }
+
     /** An owner of release 0.2.0 does not know the request for an entry. */
     @Test
     void refusesOnAFollowerUntilTheNextEntryAtTheFirstLevel() {

@@ -25,6 +25,7 @@ final class ShardGroup {
     final BenchmarkShard receiver;
 
     long maxResponseBytes;
+    boolean areLinksCut;
 
     ShardGroup(Schema schema) {
         shards = IntStream.rangeClosed(1, 3)
@@ -80,7 +81,9 @@ final class ShardGroup {
         for (BenchmarkShard shard : shards) {
             List<byte[]> input = new ArrayList<>();
             for (BenchmarkShard sender : shards) {
-                input.add(sender.peerBuffers[shard.nodeId].toByteArray());
+                if (!areLinksCut) {
+                    input.add(sender.peerBuffers[shard.nodeId].toByteArray());
+                }
                 sender.peerBuffers[shard.nodeId].clear();
             }
             input.add(shard.shardBuffers[0].toByteArray());

@@ -232,13 +232,13 @@ public final class ReadRequests {
         /** Until log time has expired the event, the next entry can lengthen its retention or decide on it. */
         @Override
         public boolean awaitsLogTime(byte[] @Nullable [] stored, long asOf) {
-            return findEvent(stored[0], asOf) == null
-                    && findEvent(stored[0], components.progress().getLogTime()) != null;
+            long logTime = components.progress().getLogTime();
+            return findEvent(stored[0], asOf, asOf) == null && findEvent(stored[0], logTime, logTime) != null;
         }
 
         @Override
         public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
-            EventRecord event = findEvent(stored[0], asOf);
+            EventRecord event = findEvent(stored[0], components.progress().getLogTime(), asOf);
             if (event == null) {
                 answer.writeBoolean(false);
                 return;
@@ -249,13 +249,9 @@ public final class ReadRequests {
             values.writeFields(answer);
         }
 
-        private @Nullable EventRecord findEvent(byte @Nullable [] value, long asOf) {
+        private @Nullable EventRecord findEvent(byte @Nullable [] value, long logTime, long asOf) {
             EventRecord event = EventRecord.findRetained(
-                    value,
-                    components
-                            .progress()
-                            .getHorizon()
-                            .getExpiredTime(getStream(), components.progress().getLogTime(), asOf));
+                    value, components.progress().getHorizon().getExpiredTime(getStream(), logTime, asOf));
             return event == null || event.isRejected() ? null : event;
         }
 
