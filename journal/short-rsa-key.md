@@ -12,4 +12,7 @@
 
 **Cost.** A node with such a key, issuer or signature does not start, so replace it before the upgrade.
 
+**Not refused.** If a caller's CA file lists a retired SHA-1 version of an issuer before the new one, Python takes the first and fails, while curl succeeded. The node has a strong path and cannot see its callers' files,
+so it starts. Remove the retired version from the caller's file.
+
 **Elsewhere.** The handshake check already refuses other curves than P-256 and P-384. Other certificates in `tls.ca` are not checked, because that file can list a CA that is being retired.

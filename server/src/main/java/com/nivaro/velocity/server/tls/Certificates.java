@@ -94,7 +94,7 @@ final class Certificates {
         trustManager.checkClientTrusted(chain, AUTHENTICATION_TYPE);
     }
 
-    /** Throws unless OpenSSL accepts the keys and signatures of one path from {@code chain} through {@code authorities}. */
+    /** Throws unless one path from {@code chain} through {@code authorities} has no short RSA key and no SHA-1 signature. */
     static void requireStrongAlgorithms(X509Certificate[] chain, X509Certificate[] authorities)
             throws GeneralSecurityException, IOException {
         requireStrongPath(
