@@ -21,6 +21,7 @@ import com.nivaro.velocity.raft.RaftReplica;
 import com.nivaro.velocity.raft.quorum.Membership;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One partition on one node: joins its replication, state, writes, reads and deltas, and polls them in order. */
 final class Replica extends ShardRaftHost implements ReplicaState.Listener, AutoCloseable {
@@ -169,6 +170,11 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
         replicaState.recordEntry(index, epoch, payload, offset);
         writes.applyEntry(index, epoch, payload, offset);
         context.schemas().adoptApplied(getState().getSchema());
+    }
+
+    @Override
+    public byte @Nullable [] createStepDownEntry() {
+        return writes.createStepDownEntry();
     }
 
     @Override

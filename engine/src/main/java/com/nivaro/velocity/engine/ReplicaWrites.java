@@ -147,6 +147,10 @@ final class ReplicaWrites {
         }
     }
 
+    byte @Nullable [] createStepDownEntry() {
+        return owner == null ? null : owner.createStepDownEntry();
+    }
+
     void onOwnerChanged(int ownerNodeId, long epoch) {
         if (owner != null) {
             owner.abortWrites(write -> write.request.redirect(ownerNodeId, epoch));

@@ -25,6 +25,7 @@ import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.processor.state.CheckpointMetadata;
 import com.nivaro.velocity.processor.state.EventExpiry;
 import com.nivaro.velocity.processor.state.PartitionComponents;
+import com.nivaro.velocity.processor.state.PartitionLineage;
 import com.nivaro.velocity.processor.state.TimeSteps;
 import com.nivaro.velocity.protocol.LostOffsets;
 import com.nivaro.velocity.protocol.SchemaReadiness;
@@ -303,6 +304,16 @@ public final class PartitionState implements AutoCloseable {
     /** Writes a command that carries this replica's digest as of the last applied digest command. */
     public void writeDigestCommand(ByteWriter entry) {
         components.digest().writeCommand(entry);
+    }
+
+    /** Writes a {@link CommandType#STEP_DOWN} with the outcomes that have been applied. */
+    public void writeStepDownCommand(ByteWriter entry) {
+        PartitionLineage.writeStepDownCommand(components.feed(), entry);
+    }
+
+    /** Returns whether the last applied command is a {@link CommandType#STEP_DOWN}. */
+    public boolean endsWithStepDown() {
+        return components.lineage().hasStepDownAt(getOffset());
     }
 
     public LostOffsets getLostOffsets() {

@@ -74,6 +74,22 @@ class ForkedFeedTest {
         assertThat(countOutcomes(requests.encodeFeedRead(1, 10))).isEqualTo(2);
     }
 
+    @Test
+    void inheritsOnlyTheCommittedOutcomesOfAStepDownThatIsInACheckpoint() {
+        addOutcomes(2);
+        ByteWriter stepDown = TestReplica.beginEntry(NOW);
+        replica.getState().writeStepDownCommand(stepDown);
+        addOutcomes(3);
+        replica.applyEntry(stepDown, null);
+        replica.takeCheckpoint();
+        replica.restartReplica(2);
+        acceptDataLoss();
+
+        assertThat(countOutcomes(requests.encodeFeedRead(2, 10))).isEqualTo(3);
+        assertThatThrownBy(() -> countOutcomes(requests.encodeFeedRead(3, 10)))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_TOKEN);
+    }
+
     private void addOutcomes(int count) {
         for (int index = 0; index < count; index++) {
             byte[] body = requests.encodeDecision("touch", "k" + decisionCount++, "c", null, Map.of());

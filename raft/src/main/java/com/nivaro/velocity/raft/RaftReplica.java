@@ -120,6 +120,7 @@ public final class RaftReplica {
         }
         if (message.epoch() > getEpoch()) {
             boolean isFenced = isOwner() && message instanceof VerifyRequest;
+            appendStepDownEntry();
             context.saveHardState(context.getHardState().withEpoch(message.epoch()));
             becomeFollower();
             if (isFenced) {
@@ -227,8 +228,7 @@ public final class RaftReplica {
             throw new IllegalStateException(
                     "cannot propose as role=%s in epoch=%s".formatted(getRoleName(), getEpoch()));
         }
-        payload[0] = EntryType.COMMANDS;
-        log.append(new LogEntry(log.getLastIndex() + 1, getEpoch(), payload));
+        appendCommands(payload);
         context.requestPoll();
         return log.getLastIndex();
     }
@@ -459,6 +459,18 @@ public final class RaftReplica {
         deadlineNanos = Math.min(deadlineNanos, candidateNanos);
     }
 
+    private void appendCommands(byte[] payload) {
+        payload[0] = EntryType.COMMANDS;
+        log.append(new LogEntry(log.getLastIndex() + 1, getEpoch(), payload));
+    }
+
+    private void appendStepDownEntry() {
+        byte[] payload = isOwner() ? context.host.createStepDownEntry() : null;
+        if (payload != null) {
+            appendCommands(payload);
+        }
+    }
+
     private void becomeFollower() {
         role = new FollowerRole(context);
         election.stopCampaign();
@@ -526,6 +538,7 @@ public final class RaftReplica {
 
     private void pollRole() {
         if (role instanceof OwnerRole owner && !owner.hasQuorum()) {
+            appendStepDownEntry();
             becomeFollower();
             election.expireTimeout();
         }

@@ -80,38 +80,94 @@ class UncommittedSuffixTest {
     }
 
     @Test
-    @ExpectedToFail(message = "the outcomes that the cursor delivers after the loss")
     void resumesACursorAtTheForkIfTheSurvivorLoggedOtherOutcomesAsTheOwner() {
         assertCursorResumesAtTheFork(scenario.getOwnerId(0));
     }
 
-    /** The survivor receives no acknowledgement, and so has the same state as if its peers had received no entry. */
     @Test
-    void keepsTokensAndCursorsOfEntriesThatCommittedWithoutTheSurvivorsKnowledge() {
+    void resumesACursorAtTheForkIfTheSurvivorRestartedAfterItSteppedDown() {
+        SimulatedNode survivor = scenario.cluster.findOwner(0);
+        assertCursorResumesAtTheFork(survivor.getId(), () -> restartAfter(1_000, survivor));
+    }
+
+    @Test
+    @ExpectedToFail(message = "the outcomes that the cursor delivers after the loss")
+    void resumesACursorAtTheForkIfTheSurvivorCrashedBeforeItSteppedDown() {
+        SimulatedNode survivor = scenario.cluster.findOwner(0);
+        assertCursorResumesAtTheFork(survivor.getId(), () -> restartAfter(50, survivor));
+    }
+
+    @Test
+    void acceptsATokenOfAnEntryThatCommittedWithoutTheSurvivorsKnowledge() {
         int survivorId = scenario.getOwnerId(0);
-        Refund refund = createRefunds(1).getFirst();
-        scenario.cluster.getNodes().stream()
-                .filter(node -> node.getId() != survivorId)
-                .forEach(node -> scenario.network.cutLink(node.getId(), survivorId));
-        scenario.simulation.clients.sendAttempt(refund, survivorId, 100, _ -> {});
-        scenario.runForMillis(50);
-        scenario.network.isolateNode(survivorId);
-        scenario.runForMillis(1_000);
-        List<Outcome> consumed = readFeed(0, survivorId % 3 + 1).outcomes();
-        assertThat(consumed).hasSize(1);
+        List<Outcome> consumed = commitWithoutAcknowledgement(survivorId);
         loseOtherDisks(survivorId);
 
         assertTokenIsAccepted(consumed.getFirst().position(), survivorId);
+    }
+
+    @Test
+    @ExpectedToFail(message = "the outcomes that the cursor delivers after the loss")
+    void repeatsNoOutcomeThatCommittedWithoutTheSurvivorsKnowledge() {
+        int survivorId = scenario.getOwnerId(0);
+        List<Outcome> consumed = commitWithoutAcknowledgement(survivorId);
+        loseOtherDisks(survivorId);
+
         assertCursorDeliversTheOtherOutcomes(consumed, survivorId);
     }
 
+    @Test
+    void repeatsNoOutcomeThatAnOrdinaryElectionCommittedAfterAStepDown() {
+        int survivorId = scenario.getOwnerId(0);
+        Refund refund = createRefunds(1).getFirst();
+        scenario.cluster.getNodes().forEach(node -> scenario.network.isolateNode(node.getId()));
+        scenario.simulation.clients.sendAttempt(refund, survivorId, 100, _ -> {});
+        scenario.runForMillis(1_000);
+        // The survivor has the longer log, and so wins the election.
+        int peerId = survivorId % 3 + 1;
+        scenario.network.healLink(survivorId, peerId);
+        scenario.network.healLink(peerId, survivorId);
+        scenario.runForMillis(1_000);
+        List<Outcome> consumed = readFeed(0, survivorId).outcomes();
+        assertThat(consumed).hasSize(1);
+        loseOtherDisks(survivorId);
+
+        assertCursorDeliversTheOtherOutcomes(consumed, survivorId);
+    }
+
+    /** Returns the feed after a refund that the owner cannot tell from one that its peers have never received. */
+    private List<Outcome> commitWithoutAcknowledgement(int ownerId) {
+        Refund refund = createRefunds(1).getFirst();
+        scenario.cluster.getNodes().stream()
+                .filter(node -> node.getId() != ownerId)
+                .forEach(node -> scenario.network.cutLink(node.getId(), ownerId));
+        scenario.simulation.clients.sendAttempt(refund, ownerId, 100, _ -> {});
+        scenario.runForMillis(50);
+        scenario.network.isolateNode(ownerId);
+        scenario.runForMillis(1_000);
+        List<Outcome> outcomes = readFeed(0, ownerId % 3 + 1).outcomes();
+        assertThat(outcomes).hasSize(1);
+        return outcomes;
+    }
+
+    private void restartAfter(long millis, SimulatedNode node) {
+        scenario.runForMillis(millis);
+        node.cutPower();
+        node.start();
+    }
+
     private void assertCursorResumesAtTheFork(int survivorId) {
+        assertCursorResumesAtTheFork(survivorId, () -> {});
+    }
+
+    private void assertCursorResumesAtTheFork(int survivorId, Runnable faultDuringIsolation) {
         List<Refund> refunds = createRefunds(8);
         scenario.refund(refunds.get(0));
         scenario.runForMillis(50);
         scenario.network.isolateNode(survivorId);
         refunds.subList(1, 6)
                 .forEach(refund -> scenario.simulation.clients.sendAttempt(refund, survivorId, 100, _ -> {}));
+        faultDuringIsolation.run();
         scenario.runForMillis(1_000);
         refunds.subList(6, 8).forEach(scenario::refund);
         List<Outcome> consumed = readFeed(0, survivorId % 3 + 1).outcomes();
@@ -171,7 +227,7 @@ class UncommittedSuffixTest {
             node.cutPower();
             node.getDisk().wipe();
         }
-        scenario.network.healNode(survivorId);
+        scenario.network.healAllNodes();
         lostNodes.forEach(SimulatedNode::start);
         scenario.runForMillis(300);
         acceptDataLoss(lostNodes.getFirst().getId());

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects an owner's commands into log entries and stamps them with log time. An entry is proposed as soon as the
@@ -164,6 +165,16 @@ public final class EntryProposer implements CommandLog {
         }
         isTimeStepPending = false;
         return entry;
+    }
+
+    byte @Nullable [] createStepDownEntry() {
+        if (proposedEntries.isEmpty() || !hasSecondLevel()) {
+            return null;
+        }
+        ByteWriter entry = new ByteWriter();
+        entry.reserveBytes(RaftReplica.PAYLOAD_HEADER_BYTES);
+        state.writeStepDownCommand(entry.writeLong(logTime));
+        return entry.toByteArray();
     }
 
     void forEachOpenWrite(Consumer<PendingWrite> action) {

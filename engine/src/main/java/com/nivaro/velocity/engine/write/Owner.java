@@ -23,6 +23,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The work of a partition's owner during one epoch, from the moment it has applied everything before that epoch. A
@@ -91,6 +92,9 @@ public final class Owner {
                     : CommandType.FORK;
             proposer.addInternalCommand(
                     entry -> PartitionLineage.writeForkCommand(type, timelineId, state.getOffset(), entry), nowNanos);
+        } else if (state.endsWithStepDown()) {
+            // An ordinary election has committed those entries, so a later data loss must not move cursors before them.
+            addEmptyCommand(nowNanos);
         }
     }
 
@@ -151,8 +155,7 @@ public final class Owner {
         }
         schemaUpdater.proposeVersions(pendingWeight > 0, nowNanos);
         if (isLogTimeRequested && clock.getTimeMillis() > proposer.getLogTime()) {
-            proposer.addInternalCommand(
-                    entry -> SizePrefix.endContent(entry, CommandType.OMITTED.beginCommand(entry)), nowNanos);
+            addEmptyCommand(nowNanos);
         }
         isLogTimeRequested = false;
         return proposer.poll(nowNanos);
@@ -176,6 +179,11 @@ public final class Owner {
         completeWrites(entry.latches(), entry.weight(), entry.budgetBytes());
     }
 
+    /** Returns an entry with a {@link CommandType#STEP_DOWN}, or null if none is needed. */
+    public byte @Nullable [] createStepDownEntry() {
+        return proposer.createStepDownEntry();
+    }
+
     /** Answers every pending write, because ownership has ended. Only the proposed ones can still take effect. */
     public void abortWrites(Consumer<PendingWrite> redirection) {
         proposer.abandonProposedRequests("the owner lost its majority after it logged the request");
@@ -183,6 +191,11 @@ public final class Owner {
         lookups.forEachWrite(redirection);
         latches.forEachWaiter(redirection);
         budget.close();
+    }
+
+    private void addEmptyCommand(long nowNanos) {
+        proposer.addInternalCommand(
+                entry -> SizePrefix.endContent(entry, CommandType.OMITTED.beginCommand(entry)), nowNanos);
     }
 
     private void addCompletedWrites(long nowNanos) {

@@ -278,6 +278,10 @@ public final class EntryApplier {
                         components.lineage().applyTimelineStart(command, components.feed(), progress.getOffset()));
                 components.outbox().announceTimeline(progress.getOffset());
             }
+            case STEP_DOWN ->
+                components
+                        .lineage()
+                        .applyStepDown(command, components.progress().getOffset());
             case MARK_INEXACT ->
                 components.inbox().applyInexactCommand(components.progress().getLogTime());
             case FENCE_DECISIONS -> components.progress().getFences().applyFence();

@@ -105,6 +105,12 @@ public enum CommandType {
     /** A {@link #FORK} that also moves to a random offset of its timeline, and tells every destination of deltas. */
     START_TIMELINE(46),
 
+    /**
+     * From feature level 2, the last command of an owner that steps down with uncommitted entries: the list of each
+     * stream's {@code var} number of outcomes before them. A {@link #START_TIMELINE} that follows directly inherits those.
+     */
+    STEP_DOWN(48),
+
     /** Marks the aggregates of all secondary keys as incomplete until their windows have passed. The body is empty. */
     MARK_INEXACT(47),
 

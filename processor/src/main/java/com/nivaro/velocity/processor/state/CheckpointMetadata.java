@@ -27,7 +27,10 @@ public record CheckpointMetadata(int partition, int partitionCount) {
     /** Captures the state. Any thread may call the result, which joins the parts. */
     public Supplier<byte[]> captureState(PartitionComponents components) {
         InexactTotals inexactTotals = new InexactTotals(components.windows());
-        boolean hasDataLoss = components.lineage().hasFirstOffsets() || !inexactTotals.isEmpty();
+        long offset = components.progress().getOffset();
+        boolean hasDataLoss = components.lineage().hasFirstOffsets()
+                || components.lineage().hasStepDownAt(offset)
+                || !inexactTotals.isEmpty();
         ByteWriter metadata = new ByteWriter(1024).writeByte(hasDataLoss ? DATA_LOSS_VERSION : VERSION);
         metadata.writeVarLong(partition).writeVarLong(partitionCount);
         Schema schema = components.getSchema();
@@ -49,6 +52,7 @@ public record CheckpointMetadata(int partition, int partitionCount) {
         new TimeSteps(components).writeCheckpoint(metadata);
         if (hasDataLoss) {
             components.lineage().writeFirstOffsets(metadata);
+            components.lineage().writeStepDown(offset, metadata);
             inexactTotals.writeCheckpoint(metadata);
         }
         List<byte[]> outboxParts = components.outbox().encodeCheckpoint();
@@ -104,6 +108,7 @@ public record CheckpointMetadata(int partition, int partitionCount) {
         new TimeSteps(components).restoreCheckpoint(metadata, isReleased);
         if (hasDataLoss) {
             components.lineage().restoreFirstOffsets(metadata);
+            components.lineage().applyStepDown(metadata, components.progress().getOffset());
             new InexactTotals(components.windows()).restoreCheckpoint(metadata);
         }
         components

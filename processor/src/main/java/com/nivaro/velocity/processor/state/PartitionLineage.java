@@ -22,6 +22,11 @@ public final class PartitionLineage {
     /** By the id of each timeline that a {@link CommandType#START_TIMELINE} has started. */
     private final Map<UUID, Long> firstOffsets = new HashMap<>();
 
+    /** Of the last {@link CommandType#STEP_DOWN}. The counts are empty if there was none. */
+    private long stepDownOffset;
+
+    private List<Long> committedCounts = List.of();
+
     /** The start of a timeline. {@code outcomeCounts} lacks the streams that were added later. */
     private record Fork(UUID id, long keptOffset, List<Long> outcomeCounts) {
         long getOutcomeCount(int streamId) {
@@ -34,9 +39,30 @@ public final class PartitionLineage {
         SizePrefix.endContent(Timeline.writeId(id, entry).writeVarLong(keptOffset), prefixOffset);
     }
 
-    /** Applies {@link CommandType#FORK}. */
+    public static void writeStepDownCommand(OutcomeFeed feed, ByteWriter entry) {
+        int prefixOffset = CommandType.STEP_DOWN.beginCommand(entry);
+        writeCounts(feed.listCounts(), entry);
+        SizePrefix.endContent(entry, prefixOffset);
+    }
+
+    /** Applies {@link CommandType#STEP_DOWN} at {@code offset}. */
+    public void applyStepDown(ByteReader command, long offset) {
+        stepDownOffset = offset;
+        committedCounts = command.readList(ByteReader::readVarLong);
+    }
+
+    public boolean hasStepDownAt(long offset) {
+        return !committedCounts.isEmpty() && stepDownOffset == offset;
+    }
+
+    /**
+     * Applies {@link CommandType#FORK}. A lost owner may have reused the numbers of the outcomes that its predecessor had
+     * not committed, so earlier cursors resume before those.
+     */
     public void applyFork(ByteReader command, OutcomeFeed feed) {
-        addFork(new Fork(Timeline.readId(command), command.readVarLong(), feed.listCounts()));
+        UUID id = Timeline.readId(command);
+        long keptOffset = command.readVarLong();
+        addFork(new Fork(id, keptOffset, hasStepDownAt(keptOffset) ? committedCounts : feed.listCounts()));
     }
 
     /**
@@ -86,6 +112,11 @@ public final class PartitionLineage {
         }
     }
 
+    /** Writes what {@link #applyStepDown} restores for a checkpoint at {@code offset}. */
+    void writeStepDown(long offset, ByteWriter metadata) {
+        writeCounts(hasStepDownAt(offset) ? committedCounts : List.of(), metadata);
+    }
+
     /** Applies {@link CommandType#FORK_CLUSTER}. */
     public void applyClusterFork(ByteReader command, OutcomeFeed feed) {
         UUID previousClusterId = Timeline.readId(command);
@@ -120,14 +151,17 @@ public final class PartitionLineage {
     void writeCheckpoint(ByteWriter metadata) {
         metadata.writeList(
                 forks,
-                (fork, out) -> Timeline.writeId(fork.id, out)
-                        .writeVarLong(fork.keptOffset)
-                        .writeList(fork.outcomeCounts, (count, _) -> out.writeVarLong(count)));
+                (fork, out) -> writeCounts(
+                        fork.outcomeCounts, Timeline.writeId(fork.id, out).writeVarLong(fork.keptOffset)));
     }
 
     void restoreCheckpoint(ByteReader metadata) {
         forks = metadata.readList(
                 in -> new Fork(Timeline.readId(in), in.readVarLong(), in.readList(ByteReader::readVarLong)));
+    }
+
+    private static void writeCounts(List<Long> counts, ByteWriter writer) {
+        writer.writeList(counts, (count, out) -> out.writeVarLong(count));
     }
 
     private void addFork(Fork fork) {

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.raft.context;
 
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /** The effects of a {@code RaftReplica}. Every call is on the replica's thread, and none may block. */
 public interface RaftHost {
@@ -57,6 +58,11 @@ public interface RaftHost {
 
     /** Applies a committed entry, in index order. Its commands start at {@code offset} in {@code payload}. */
     void applyEntry(long index, long epoch, byte[] payload, int offset);
+
+    /** Returns a payload that the owner appends as the last entry of its epoch, just before it steps down, or null. */
+    default byte @Nullable [] createStepDownEntry() {
+        return null;
+    }
 
     /**
      * Reports the owner, or {@code NO_NODE} if it is unknown. Called before any apply that follows a loss of
