@@ -7,6 +7,8 @@
   so the charge ends once the sender has been idle for 300 ms in total. For one that is never idle it ends after 8 MiB, twice Linux's largest default send buffer.
 - **Tests.** `HttpProtocolTest.refusesAWriteThatWaitedInItsSenderForABlockedThread` failed before. `chargesNoEarlierStallToAWriteIfTheReceiveQueueHadSpace` is its control. On real nodes, 6 of 6 such writes get 429.
 - **Cost.** After a stall, timely writes on such a connection can get 429 until the charge ends. A node that has not stalled charges nothing more.
+  Stalls within those 8 MiB add up. In an independent test, a caller kept 80 batches in one pipeline while the node was paused for 0.7 s every 3 s; after about 11 pauses, 3,837 of 7,382 batches got 429, against none on 0.2.0.
+  That is kept, because charging only the longest stall would store a write that had waited through several.
 - **Elsewhere.** Current binary clients state their send time.
 
 ## Still open
