@@ -20,10 +20,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,6 +32,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -47,8 +49,12 @@ public final class InProcessCluster implements AutoCloseable {
     private static final int MIN_PORT = 20_000;
 
     private static final int MAX_PORT = 32_000;
-    private static final int FORK_COUNT = Integer.getInteger("velocity.fork.count", 1);
-    private static final int FORK_INDEX = Integer.getInteger("velocity.fork.number", 1) % FORK_COUNT;
+
+    /** Surefire numbers the JVMs of all modules that run concurrently, so a number can exceed this module's fork count. */
+    private static final int PORT_SET_COUNT = Integer.getInteger("velocity.fork.count", 1) > 1 ? 8 : 1;
+
+    private static final List<Integer> FORK_PORTS = shuffleForkPorts();
+    private static final AtomicInteger NEXT_PORT_INDEX = new AtomicInteger();
     private static final int MAX_NODE_ID = 6;
 
     private final Path directory;
@@ -281,14 +287,21 @@ public final class InProcessCluster implements AutoCloseable {
     }
 
     /** Concurrent test JVMs choose from disjoint sets, because the port of a stopped node appears free. */
+    private static List<Integer> shuffleForkPorts() {
+        int setIndex = Integer.getInteger("velocity.fork.number", 1) % PORT_SET_COUNT;
+        List<Integer> forkPorts = IntStream.range(MIN_PORT, MAX_PORT)
+                .filter(port -> port % PORT_SET_COUNT == setIndex)
+                .boxed()
+                .collect(Collectors.toCollection(ArrayList::new));
+        Collections.shuffle(forkPorts);
+        return forkPorts;
+    }
+
+    /** Takes the ports in turn, so that two clusters of one test share none either. */
     private static List<Integer> findFreePorts(int count) {
-        return new Random()
-                .ints(MIN_PORT, MAX_PORT)
-                .filter(port -> port % FORK_COUNT == FORK_INDEX)
-                .distinct()
+        return Stream.generate(() -> FORK_PORTS.get(NEXT_PORT_INDEX.getAndIncrement() % FORK_PORTS.size()))
                 .filter(InProcessCluster::isPortFree)
                 .limit(count)
-                .boxed()
                 .toList();
     }
 
