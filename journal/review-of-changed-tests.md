@@ -155,3 +155,22 @@ Three tests of [the reachable survivor](reachable-survivor-given-up.md) had neve
 | `NodeHelloTest`, refusals | `isRefusalByTarget` is always false, or always true | One case fails, or the other three |
 | `SurvivorCheckTest` | The check's body | Its four refusals fail |
 | `SurvivorCheckTest` | The command's call of the check | **Passes**. The new `AcceptDataLossCommandTest` fails without the check |
+
+## Eighth review
+
+Another model read every edit of the tests from `59223e47` to `7118d226`, including the repairs of the seventh review. It wrote only the repairs below, which have no independent review.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `RestoredStartTest` | The hang timeout of the seventh review | **Weaker, repaired**: a delay of up to 50 s outside the wait would have passed. The old limit was not wrong: the start takes 10.5 s with twice as many runnable threads as CPUs. It is 15 s again, and the case in `RestoredMapTest` stays |
+| `IncarnationTest` | Repeated `acceptDataLoss` after any failure | **Weaker, repaired**: it repeats only the new refusal for a missing link |
+| `UncommittedSuffixTest` | The check for skipped outcomes passes now, and the one for repeated outcomes became an expected failure | **Weaker, intended**: the same steps and assertion show [the cost of that fix](uncommitted-suffix-after-data-loss.md#what-remains). The token's check still passes |
+| `HttpProtocolTest` | The expected failure has other steps, and its old ones are a control | The old test was wrong: it required the refusal of a timely write. The new one sends the write during the stall, and has the same assertion |
+| `OverlappingBackupsTest`, `CutOffSurvivorTest`, `SlowSurvivorTest` | No longer expected to fail | Same steps; the same or more assertions |
+| `ReachableSurvivorTest` | Sends the command without the client's check | As strict: it still tests the node's own check, and requires each answer |
+| `LifecycleTest`, `OperatorOutcomeTest` | The fake nodes answer `STATUS` | As strict for every other request |
+| `AcceptedDataLossTest`, `CheckpointTransferTest`, `AcceptDataLossCommandTest` | The repairs of the seventh review | Stricter |
+| `SurvivorCheckTest`, `LostQuotedBindingTest`, `ConsumerLoopTest`, `HistoryChecker` and the fixtures | Moved code, new signatures or cases | As strict |
+
+Two concurrent test JVMs of `server` could choose the same ports: `InProcessCluster` used the parity of the fork number, and a parallel build numbered them 1 and 3. It now has eight sets, and takes the ports of its set in turn.
+The expected failure in `HttpProtocolTest` needs one admitted write of nine, and had 71 of 72 under load. Its two large pipelines need a send buffer of about 600 KB, which Linux's defaults allow.

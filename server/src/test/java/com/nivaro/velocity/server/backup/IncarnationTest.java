@@ -433,6 +433,17 @@ final class IncarnationTest {
         return Integer.parseInt(outcome.idempotencyKey().substring("refund-".length()));
     }
 
+    /** Repeats the command only while it is refused because {@code nodeId} has no link to a running peer yet. */
+    private static void acceptDataLossOnceConnected(VelocityClient client, int nodeId) {
+        InProcessCluster.waitUntil("the command succeeds", () -> {
+            Throwable refusal = catchThrowable(() -> client.acceptDataLoss(nodeId));
+            if (refusal != null) {
+                assertThat(refusal).hasMessageContaining("node %s gets no input from them", nodeId);
+            }
+            return refusal == null;
+        });
+    }
+
     /** {@code finalCheck} gets the outcomes that the other replica set has kept. */
     private void loseOneReplicaSet(BiConsumer<VelocityClient, List<DecisionResult>> finalCheck) throws Exception {
         Path backups = createBackup();
@@ -470,9 +481,7 @@ final class IncarnationTest {
                 InProcessCluster.waitUntil(
                         "the client has reconnected",
                         () -> client.getStatus().nodes().stream().allMatch(ClusterStatus.Node::reachable));
-                // The command is refused until the restored nodes have connected to each other.
-                restoredIds.forEach(nodeId -> InProcessCluster.waitUntil(
-                        "the command succeeds", () -> catchThrowable(() -> client.acceptDataLoss(nodeId)) == null));
+                restoredIds.forEach(nodeId -> acceptDataLossOnceConnected(client, nodeId));
                 // Some of the kept outcomes have lost their bindings.
                 List<DecisionResult> keptOutcomes = new ArrayList<>();
                 OutcomePage page = null;

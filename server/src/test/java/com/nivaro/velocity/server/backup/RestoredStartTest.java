@@ -99,7 +99,7 @@ final class RestoredStartTest {
         assertBackupIsServed();
     }
 
-    /** The timeout only detects a hang. {@code RestoredMapTest} bounds the wait for node 1 at 10 s. */
+    /** Without the lock, nodes 2 and 3 start after node 1 has been absent for 10 s. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void startsTwoZonesWhileTheHolderOfALockIsStopped(boolean storesMap) throws Exception {
@@ -107,7 +107,7 @@ final class RestoredStartTest {
         winLocksAndStop(1, storesMap);
         Future<?> thirdStart = startWaitingNode(3);
 
-        assertThat(secondStart).as("the start of two restored zones").succeedsWithin(Duration.ofMinutes(1));
+        assertThat(secondStart).as("the start of two restored zones").succeedsWithin(Duration.ofSeconds(15));
         thirdStart.get(1, TimeUnit.MINUTES);
         assertOutcomeIsRestored();
         assertBackupIsServed();
