@@ -12,4 +12,4 @@
 
 **Test.** `SocketsTest` failed before. On real processes with the machine's packets dropped, the command now succeeds and the cluster serves.
 
-**Cost.** One probe per second on each idle link, and a lost probe reconnects that link. Like the timeout, the probes need epoll, and so Linux.
+**Cost.** One probe per second on each idle link, and a lost probe reconnects that link. With 3% packet loss for 40 s on six nodes, 54 connections timed out, against 1 without the probes, and every append succeeded (one run each). Like the timeout, the probes need epoll, and so Linux.
