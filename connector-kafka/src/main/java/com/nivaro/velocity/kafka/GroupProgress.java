@@ -37,6 +37,9 @@ final class GroupProgress {
     /** The records below these offsets were converted with a lower schema version than the group has used before. */
     private final Map<TopicPartition, Long> lostVersionEndOffsets = new HashMap<>();
 
+    /** Never committed, or the connectors of two subscriptions would undo each other's runs with trusted offsets. */
+    private final Map<TopicPartition, ColumnDigest> lostColumnsByPartition = new HashMap<>();
+
     /** The union of {@link ColumnDigest#verifiedColumns} of every partition that has been assigned since the last loss. */
     private BigInteger verifiedColumns = BigInteger.ZERO;
 
@@ -94,8 +97,8 @@ final class GroupProgress {
     }
 
     /**
-     * Gives each of {@code partitions} the columns in {@code groupCommits} if {@code format} lacks any of them. The
-     * commits of other subscriptions affect nothing else.
+     * Makes {@link #recordColumns} check {@code partitions} against the columns in {@code groupCommits} if
+     * {@code format} lacks any of them. The commits of other subscriptions affect nothing else.
      */
     void inheritLostColumns(
             Set<TopicPartition> partitions, Collection<OffsetAndMetadata> groupCommits, EventFormat format) {
@@ -103,9 +106,7 @@ final class GroupProgress {
             ResumePoints points = Objects.requireNonNull(pointsByPartition.get(partition));
             ColumnDigest own = Objects.requireNonNullElseGet(points.findColumns(), () -> createDigest(format));
             ColumnDigest merged = addLostColumns(own, groupCommits, format);
-            if (!merged.equals(own)) {
-                points.setColumns(merged);
-            }
+            lostColumnsByPartition.compute(partition, (_, _) -> merged.equals(own) ? null : merged);
         }
     }
 
@@ -171,6 +172,7 @@ final class GroupProgress {
 
     void removePartitions(Collection<TopicPartition> partitions) {
         pointsByPartition.keySet().removeAll(partitions);
+        lostColumnsByPartition.keySet().removeAll(partitions);
         uncheckedPartitions.removeAll(partitions);
         unmarkedOffsets.keySet().removeAll(partitions);
     }
@@ -269,15 +271,18 @@ final class GroupProgress {
         ColumnDigest current = ColumnDigest.fromColumns(streamName, columnNames, schemaVersion);
         pointsByPartition.forEach((partition, points) -> {
             ColumnDigest stored = points.findColumns();
-            if (stored == null
-                    || trustsOffsets
-                    || stored.namesChecksum() == current.namesChecksum()
-                    || !stored.hasColumnsMissingFrom(streamName, columnNames)) {
+            ColumnDigest inherited = lostColumnsByPartition.getOrDefault(partition, current);
+            ColumnDigest missing = Stream.of(Objects.requireNonNullElse(stored, current), inherited)
+                    .filter(columns -> columns.namesChecksum() != current.namesChecksum()
+                            && columns.hasColumnsMissingFrom(streamName, columnNames))
+                    .findFirst()
+                    .orElse(null);
+            if (trustsOffsets || missing == null) {
                 ColumnDigest next = stored == null ? current : current.inheritHistory(stored, !trustsOffsets);
                 points.setColumns(next);
                 verifiedColumns = verifiedColumns.or(next.verifiedColumns());
                 OffsetAndMetadata end = nextOffsets.get(partition);
-                if (end != null && next.schemaVersion() > schemaVersion) {
+                if (end != null && Math.max(next.schemaVersion(), inherited.schemaVersion()) > schemaVersion) {
                     lostVersionEndOffsets.put(partition, end.offset());
                 }
             } else if (nextOffsets.containsKey(partition)) {
@@ -285,7 +290,7 @@ final class GroupProgress {
                         ("the group has read %s with %s columns of stream %s, which differ from the cluster's, %s, because a restore has lost schema versions;"
                                         + " add the lost fields with `velocity schema apply`, and start the connector again. If none is missing, or to drop them, run it once with --trust-offsets"
                                         + OTHER_TOPICS_ADVICE)
-                                .formatted(partition, stored.columnCount(), streamName, columnNames));
+                                .formatted(partition, missing.columnCount(), streamName, columnNames));
             }
         });
         updateStoredMasks(verifiedColumns::or);

@@ -408,6 +408,38 @@ final class ConsumerLoopTest {
         assertThat(committedOffsets).containsEntry(PARTITION, 2L);
     }
 
+    /** Otherwise the other connector would inherit the field again after its own run with trusted offsets. */
+    @Test
+    void commitsNoLostFieldOfAnotherSubscription() {
+        loseRecordWithAddedField();
+        otherSubscriptionCommits.put(new TopicPartition("refunds", 0), commits.get(PARTITION));
+        restartConnector(true, "");
+        commitRecord();
+        restartConnector(false, "");
+        assertThatThrownBy(() -> pollRecord(VALID)).hasMessageContaining("schema apply");
+
+        otherSubscriptionCommits.clear();
+        restartConnector(false, "");
+        commitRecord();
+        assertThat(committedOffsets).containsEntry(PARTITION, 2L);
+    }
+
+    /** The brokers omit the commits of a topic that the connector may not describe, and report no error. */
+    @Test
+    @ExpectedToFail(message = "the appends without the lost field")
+    void detectsALostFieldThatTheGroupHasReadOnlyInATopicThatItMayNotDescribe() {
+        commitRecord();
+        OffsetAndMetadata withoutField = commits.get(PARTITION);
+        loseRecordWithAddedField();
+        commits.put(PARTITION, withoutField);
+        appends.clear();
+        var _ = catchThrowable(() -> {
+            restartConnector(false, "");
+            pollRecord(WITH_FEE.formatted(7));
+        });
+        assertThat(appends).as("the appends without the lost field").isEmpty();
+    }
+
     /** The backup at offset 1 contains the mark of the commit, and the one at offset 0 does not. */
     @ParameterizedTest
     @CsvSource({"0, true", "0, false", "1, false"})
