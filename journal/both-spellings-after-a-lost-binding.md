@@ -19,6 +19,16 @@
 - **Test.** Five more cases of `LostQuotedBindingTest` and two of `KeySpellingTest` failed before. On real processes, all 41 retries now replay, and a third card is still refused.
 - **Cost.** After accepted data loss in a cluster that began before 0.3.0, the retry of a bound key takes one more read, or three if the other spelling's partition has lost data.
 
+## Only the unquoted binding is lost
+
+- **Found by** an independent test of that fix on six real processes.
+- **Symptom.** The request of `"r1"` was retried as `r1`, which bound that spelling to its card. The other card's unchanged retry then got `identity_conflict`, and its lookup returned the wrong outcome, in 8 of 42 pairs.
+- **Cause.** The search for kept outcomes accepted the target's quoted outcome, although another target had one with the given spelling.
+- **Fix.** While the quoted spelling is bound, such a `BIND` gets `identity_conflict`, as it does without a loss.
+- **Test.** `LostQuotedBindingTest.bindsTheUnquotedSpellingOnlyToItsOwnCardIfTheQuotedSpellingIsBound` failed before. On real processes, all 42 unchanged retries now replay.
+- **Cost.** That `BIND` takes one more read.
+- **Elsewhere.** A `BIND` of the quoted spelling stores nothing. If both bindings are lost, each target replays its own outcome.
+
 ## What remains
 
 | Case | Why | Test |

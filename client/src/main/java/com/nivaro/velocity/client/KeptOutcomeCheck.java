@@ -82,14 +82,35 @@ final class KeptOutcomeCheck {
                     .filter(outcome -> decision.hasSameTarget(outcome.identity))
                     .map(KeptOutcome::position)
                     .findFirst();
+            if (position.isPresent() && isUnquotedKeyOfAnotherTarget(decision, outcomes)) {
+                // As without a loss, each spelling keeps its own target while the quoted one is bound.
+                return DecisionCalls.isBound(call, IdempotencyKeys.addQuotes(decision.idempotencyKey))
+                        .thenCompose(isQuotedBound -> isQuotedBound
+                                ? CompletableFuture.failedFuture(createConflictError())
+                                : CompletableFuture.completedFuture(position));
+            }
             if (outcomes.isEmpty() || position.isPresent()) {
                 return CompletableFuture.completedFuture(position);
             }
             return findOwnOutcome(call, decision)
-                    .thenApply(own -> Optional.of(own.orElseThrow(() -> new VelocityException(
-                            ErrorCode.IDENTITY_CONFLICT,
-                            "the idempotency key has an outcome for another stream or key"))));
+                    .thenApply(own -> Optional.of(own.orElseThrow(KeptOutcomeCheck::createConflictError)));
         });
+    }
+
+    /** Returns whether the key of {@code decision} is unquoted, and only other targets have outcomes with that spelling. */
+    private static boolean isUnquotedKeyOfAnotherTarget(DecisionIdentity decision, List<KeptOutcome> outcomes) {
+        List<DecisionIdentity> sameSpelling = outcomes.stream()
+                .map(KeptOutcome::identity)
+                .filter(identity -> identity.idempotencyKey.equals(decision.idempotencyKey))
+                .toList();
+        return !IdempotencyKeys.isQuoted(decision.idempotencyKey)
+                && !sameSpelling.isEmpty()
+                && sameSpelling.stream().noneMatch(decision::hasSameTarget);
+    }
+
+    private static VelocityException createConflictError() {
+        return new VelocityException(
+                ErrorCode.IDENTITY_CONFLICT, "the idempotency key has an outcome for another stream or key");
     }
 
     /**

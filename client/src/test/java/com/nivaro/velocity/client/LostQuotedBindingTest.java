@@ -83,6 +83,25 @@ class LostQuotedBindingTest extends FakeClusterFixture {
         assertThat(checkKey(QUOTED_KEY, findCard(2)).join()).isEmpty();
     }
 
+    /** The first card's request is retried without its quotes, which would bind the second card's spelling to it. */
+    @Test
+    void bindsTheUnquotedSpellingOnlyToItsOwnCardIfTheQuotedSpellingIsBound() {
+        bindSpelling(QUOTED_KEY, QUOTED_KEY, 1);
+
+        assertFailure(checkKey("r1", getCard(QUOTED_KEY)), ErrorCode.IDENTITY_CONFLICT);
+        assertThat(checkKey("r1", getCard("r1")).join()).isPresent();
+        assertThat(checkKey(QUOTED_KEY, getCard(QUOTED_KEY)).join()).isPresent();
+    }
+
+    /** Without a quoted binding, a client of release 0.2.0 can only send the unquoted spelling. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheQuotedOutcomeForTheUnquotedSpellingIfNeitherIsBound(boolean isSecondLevel) {
+        this.isSecondLevel = isSecondLevel;
+
+        assertThat(checkKey("r1", getCard(QUOTED_KEY)).join()).isPresent();
+    }
+
     /** An owner of release 0.2.0 would not find the outcome under the unquoted spelling, and would decide again. */
     @Test
     void keepsNoOutcomeOfTheOtherSpellingForABoundKeyAtTheFirstLevel() {
@@ -156,9 +175,7 @@ class LostQuotedBindingTest extends FakeClusterFixture {
 
     private void storeBothOutcomesInPartition(int partition) {
         cluster.handler = request -> {
-            if (request.type() == FrameType.FENCE_DECISIONS) {
-                request.answer(writer -> {});
-            } else if (request.type() == FrameType.READ_OUTCOME && request.partition() == partition) {
+            if (request.type() == FrameType.READ_OUTCOME && request.partition() == partition) {
                 request.answerRead(writer -> writeOutcome(writer, PackedText.read(openAtKey(request))));
             } else {
                 answerRequest(request);
@@ -216,6 +233,10 @@ class LostQuotedBindingTest extends FakeClusterFixture {
     }
 
     private void answerRequest(FakeRequest request) {
+        if (request.type() == FrameType.FENCE_DECISIONS) {
+            request.answer(writer -> {});
+            return;
+        }
         ByteReader body = openAtKey(request);
         String key = PackedText.read(body);
         String storedKey = request.partition() == 1 ? QUOTED_KEY : "r1";
