@@ -26,3 +26,12 @@ Both were found by an independent test of that fix on real processes.
 | After a failover of an idle partition, a default read found an event that had expired | Reads expired events at most 6 s beyond log time, and a new owner postpones its first entry | The read waits for an entry however far `as_of` is ahead |
 
 `ExpiringEventReadTest.answersABoundedStaleReadAtLogTimeWhileItIsCutOff` and `ReadDuringSchemaChangeTest.delaysTheReadOfAnEventThatExpiresLongAfterTheLastEntry` failed before.
+
+## An outage was counted twice
+
+- **Found by** an independent test of the answer at log time, on four real processes.
+- **Symptom.** A replica without a majority still knew cluster time through another partition. It reported twice its staleness for such an event, so reads failed from half their bound.
+- **Cause.** The staleness was the age of the proof plus the interval from log time to cluster time. While cluster time advances, both contain the outage.
+- **Fix.** It is the greater of the age of the proof and the age of log time. The latter includes up to 1 s by which old samples can delay cluster time.
+- **Test.** Two cases of `ExpiringEventReadTest.countsAnOutageOnceInTheStaleness` failed before. On real processes, every read with a bound of 30 s now succeeds during an outage of 25 s.
+- **Cost.** The last entry of an idle partition can be 5 s older than the last proof. Reads of such an event therefore time out up to 6 s earlier than the others, which the client can then throttle.

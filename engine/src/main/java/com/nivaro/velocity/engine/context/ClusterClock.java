@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * each rule. The getters describe the last {@link #update}.
  */
 public final class ClusterClock {
-    static final long MAX_SAMPLE_AGE_MILLIS = 1_000;
+    public static final long MAX_SAMPLE_AGE_MILLIS = 1_000;
     private static final long MAX_EXTRAPOLATION_MILLIS = 100;
 
     /** The requests of {@link #MAX_SAMPLE_AGE_MILLIS}. They expire a sample while both local clocks are stopped. */

@@ -379,7 +379,7 @@ public final class ReadQueue {
         long asOf = Math.max(state.getLogTime(), context.clock().getTimeMillis());
         long stalenessMillis = isStale ? staleness.computeMillis(read.freshness, asOf, nowNanos) : 0;
         if (read.prepared.awaitsLogTime(stored, asOf)) {
-            stalenessMillis += asOf - state.getLogTime();
+            stalenessMillis = staleness.extendToLogTime(stalenessMillis, asOf - state.getLogTime(), nowNanos);
             asOf = state.getLogTime();
             if (!isStale || !canAnswerAtLogTime(read, stalenessMillis, nowNanos)) {
                 awaitLogTime(read, nowNanos);

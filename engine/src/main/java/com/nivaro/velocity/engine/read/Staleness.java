@@ -1,5 +1,6 @@
 package com.nivaro.velocity.engine.read;
 
+import com.nivaro.velocity.engine.context.ClusterClock;
 import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.processor.delta.KeyFingerprints;
 import java.util.ArrayList;
@@ -22,6 +23,16 @@ record Staleness(ShardContext context, PrimaryFreshness primary, SecondaryFreshn
         return context.clockSampler().canMeasureSince(freshNanos)
                 ? Math.ceilDiv(nowNanos - freshNanos, 1_000_000)
                 : asOf;
+    }
+
+    /**
+     * Returns the staleness of an answer at a log time that is {@code lagMillis} before the last known cluster time. While
+     * cluster time advances without a proof, {@code stalenessMillis} and {@code lagMillis} overlap.
+     */
+    long extendToLogTime(long stalenessMillis, long lagMillis, long nowNanos) {
+        long clockAgeMillis = Math.ceilDiv(nowNanos - context.clock().getKnownNanos(), 1_000_000)
+                + ClusterClock.MAX_SAMPLE_AGE_MILLIS;
+        return Math.max(stalenessMillis, lagMillis + Math.min(stalenessMillis, clockAgeMillis));
     }
 
     /** Returns the sources that a partial answer lacks, or null if {@code read} cannot get one now. */

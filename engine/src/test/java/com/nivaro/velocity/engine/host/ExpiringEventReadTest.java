@@ -105,6 +105,25 @@ class ExpiringEventReadTest {
                 .hasFieldOrPropertyWithValue("code", ErrorCode.NO_QUORUM);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, false", "0, true", "1, true"})
+    void countsAnOutageOnceInTheStaleness(int shardIndex, boolean isClusterTimeKnown) {
+        BenchmarkShard reader = group.shards.get(shardIndex);
+        runUntil(firstExpiryTime + EVENT_COUNT);
+        group.areLinksCut = true;
+        group.deliversClockMessages = isClusterTimeKnown;
+        int outageMillis = 10_000;
+        group.runTicks(outageMillis);
+
+        sendReads(reader, outageMillis * 3 / 2);
+        assertThat(awaitMissedEvents(reader, EVENT_COUNT)).isEmpty();
+
+        // The last entry is older than this bound, although the last proof is not.
+        sendReads(reader, outageMillis + FIRST_EXPIRY_DELAY_MILLIS);
+        assertThatThrownBy(() -> awaitMissedEvents(reader, EVENT_COUNT))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.NO_QUORUM);
+    }
+
     /** An owner of release 0.2.0 does not know the request for an entry. */
     @Test
     void refusesOnAFollowerUntilTheNextEntryAtTheFirstLevel() {

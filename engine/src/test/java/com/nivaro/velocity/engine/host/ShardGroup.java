@@ -2,6 +2,7 @@ package com.nivaro.velocity.engine.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.engine.context.PeerMessageType;
 import com.nivaro.velocity.processor.memory.NativeMemory;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.PackedText;
@@ -26,6 +27,9 @@ final class ShardGroup {
 
     long maxResponseBytes;
     boolean areLinksCut;
+
+    /** Delivers clock messages although {@link #areLinksCut}, as from a node that shares only another partition. */
+    boolean deliversClockMessages;
 
     ShardGroup(Schema schema) {
         shards = IntStream.rangeClosed(1, 3)
@@ -76,6 +80,18 @@ final class ShardGroup {
         assertThat(answerCount).isEqualTo(expectedCount);
     }
 
+    private static byte[] filterClockMessages(byte[] frames) {
+        ByteWriter clockFrames = new ByteWriter();
+        for (ByteReader reader = new ByteReader(frames); reader.hasRemaining(); ) {
+            int startOffset = reader.getOffset();
+            PeerMessageType type = PeerMessageType.read(reader.readFrame(new ByteReader()));
+            if (type == PeerMessageType.CLOCK_REQUEST || type == PeerMessageType.CLOCK_REPLY) {
+                clockFrames.writeBytes(frames, startOffset, reader.getOffset() - startOffset);
+            }
+        }
+        return clockFrames.toByteArray();
+    }
+
     private void runTick() {
         NativeMemory.refillReserve(64L << 20);
         for (BenchmarkShard shard : shards) {
@@ -83,6 +99,8 @@ final class ShardGroup {
             for (BenchmarkShard sender : shards) {
                 if (!areLinksCut) {
                     input.add(sender.peerBuffers[shard.nodeId].toByteArray());
+                } else if (deliversClockMessages) {
+                    input.add(filterClockMessages(sender.peerBuffers[shard.nodeId].toByteArray()));
                 }
                 sender.peerBuffers[shard.nodeId].clear();
             }
