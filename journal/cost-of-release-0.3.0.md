@@ -41,4 +41,13 @@ And with `e5effb96`, which adds the comparison of stored window entries and the 
 No answer was wrong. The first run had 0.9% of steal, and the other two pairs show 11% and 4% more CPU time. The new build's p99.9 is about 3 ms above that of `37956842`, and it has seconds with a maximum near 20 ms while the
 fsync probe took 1 ms. Their cause was not isolated. In the missed run the fsync probe took up to 45 ms.
 
+And with `156bf352`, which adds the gaps between epochs' offsets, the entry of an owner that steps down, and keepalive probes:
+
+| Commit | p50 ms | p99.9 ms | Maximum ms | Late | CPU µs | Written B | Verdict |
+|---|---|---|---|---|---|---|---|
+| `ef833f45` | 6.0, 4.9, 5.2 | 852, 8.0, 42.5 | 1,092, 13, 70 | 1,673,182, 0, 46,070 | 32.0, 24.8, 28.3 | 200, 209, 207 | missed with a late generator, held, missed |
+| `156bf352` | 5.8, 5.2, 5.2 | 13.9, 8.1, 8.1 | 39, 16, 16 | 4,026, 0, 0 | 31.4, 26.7, 28.5 | 195, 206, 213 | held, held, held |
+
+No answer was wrong. The first pair had 3.0% and 0.5% of steal, and the other two show 8% and 1% more CPU time. In the last missed run the fsync probe took up to 49 ms.
+
 Not measured: decisions after an accepted loss, guarded appends, which now keep entries for late events, and the further read of each decision in a cluster that an earlier release created.
