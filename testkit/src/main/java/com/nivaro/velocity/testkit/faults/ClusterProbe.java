@@ -77,7 +77,9 @@ final class ClusterProbe implements AutoCloseable {
 
     /** Accepts data loss on the first node for which the last status asked for it. */
     void acceptDataLoss() {
-        client.acceptDataLoss(findWaitingNodeId(lastStatus).orElseThrow());
+        client.acceptDataLoss(findWaitingNodeId(lastStatus)
+                .orElseThrow(() -> new IllegalStateException(
+                        "the status has stopped asking for the operator: " + lastStatus.problems())));
     }
 
     /** Accepts data loss on one node at a time, for as long as the status asks for it. */
