@@ -32,3 +32,21 @@ One was the [generated client](generated-python-client.md), which was then fixed
 | Simulator, 1,500 seeds from 1020001, with moves and schema changes | `e5effb96` | Passed |
 
 One of the other three had an outage of 6.8 s against its limit of 5 s at a load of about 70, and 3.2 s when it was repeated with less. The other two are those with the wrong clock and the clean stop.
+
+## After the last fixes
+
+| Check | Commit | Result |
+|---|---|---|
+| Rolling upgrade from 0.2.0 with a rollback, as above | `9c5cbc1d`, `878e2d1a` | No error and no violation |
+| A fourth independent check of histories, with accepted losses, restores and an upgrade | `9c5cbc1d`, `5d60c0e4` | No violation in 569,056 requests, and 134 of 134 planted errors caught. A reading of the code led to two bugs with a [cut-off survivor](uncommitted-suffix-after-data-loss.md). It omits TLS, roles, import, Kafka and size limits |
+| The same check, seed 41 | `878e2d1a` | No violation in 58,061 requests; it caught 31 of 31 planted errors. Another run of it timed out on the overloaded machine |
+| Simulator, 1,500 seeds from 1100001, with moves and schema changes | `878e2d1a` | Passed |
+| 113 cases of the scripts that showed earlier bugs, without their controls | `9c5cbc1d`, `878e2d1a` | 108 and 109 passed |
+| Fault suite, six nodes of one shard, 2,000/s, seed 4101 | `b93b432a` | **Failed** after 24 faults with their operations, which took its 45 minutes. See below |
+| Its fault `lost-backfill` alone, seeds 4101 and 4102 | `878e2d1a` | Passed |
+
+Two scripts failed on timing at both commits, and passed on the quiet machine: one append of 300 got 429 beside 1,000 connections that never read, and an outage took 7.7 and 9.9 s against a limit of 5 s. The script of pipelined starvation
+failed once, at a load of 200. The other two are those with the wrong clock and the clean stop.
+
+The fault suite ended with `No value present`, printed no report, and deleted the logs, so the result of its audit is unknown. By reading, it had reached the first data loss, where the status asked for `accept-data-loss`, and 3 s later neither asked nor was healthy.
+A node with 5 million events may have been slow to answer, but that is not established. The suite now fails with the status in that case, and keeps the logs. No run at 100,000/s with all faults has passed.
