@@ -6,27 +6,50 @@ import com.nivaro.velocity.client.internal.call.Call;
 import com.nivaro.velocity.client.internal.call.CallExecutor;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Keeps {@link VelocityClient#acceptDataLoss} from giving up a survivor that only the client or a third node can reach. See
  * {@code journal/reachable-survivor-given-up.md}.
  */
 final class SurvivorCheck {
+    /** A node that has just started answers status before its links are up. */
+    private static final long LINK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final Executor RETRY_EXECUTOR = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
+
     private SurvivorCheck() {}
 
-    /** Checks the status of all nodes, and again if one of them has announced a map with further nodes meanwhile. */
+    /**
+     * Checks the status of all nodes, and again if one of them has announced a map with further nodes meanwhile, or if a
+     * link may still be starting.
+     */
     static CompletableFuture<Void> checkSurvivors(CallExecutor calls, int nodeId) {
+        return checkSurvivors(calls, nodeId, MonotonicClock.nanoTime() + LINK_TIMEOUT_NANOS);
+    }
+
+    private static CompletableFuture<Void> checkSurvivors(CallExecutor calls, int nodeId, long linkDeadlineNanos) {
         Call call = calls.createStep();
         ClusterLayout askedLayout = call.cluster().getLayout();
         return StatusMerger.requestStatus(call).thenCompose(status -> {
             ClusterLayout layout = calls.createStep().cluster().getLayout();
             if (!askedLayout.getNodes().containsAll(layout.getNodes())) {
-                return checkSurvivors(calls, nodeId);
+                return checkSurvivors(calls, nodeId, linkDeadlineNanos);
             }
-            requireConnectedSurvivors(layout, status.nodes(), nodeId);
+            try {
+                requireConnectedSurvivors(layout, status.nodes(), nodeId);
+            } catch (VelocityException refusal) {
+                if (refusal.getCode() != ErrorCode.NO_QUORUM || MonotonicClock.nanoTime() - linkDeadlineNanos >= 0) {
+                    throw refusal;
+                }
+                return CompletableFuture.runAsync(() -> {}, RETRY_EXECUTOR)
+                        .thenCompose(ignored -> checkSurvivors(calls, nodeId, linkDeadlineNanos));
+            }
             return CompletableFuture.completedFuture(null);
         });
     }

@@ -220,7 +220,7 @@ public final class VelocityClient implements AutoCloseable {
     /**
      * Lets the replicas of {@code nodeId} vote without proof that their disk is current. Acknowledged writes can be lost.
      * Reads the status first, with a timeout of its own, and fails with {@code NO_QUORUM} if {@code nodeId} gets no input
-     * from a running node that shares a partition with it.
+     * for 3 s from a running node that shares a partition with it.
      */
     public CompletableFuture<Void> acceptDataLossAsync(int nodeId) {
         return calls.startCall(

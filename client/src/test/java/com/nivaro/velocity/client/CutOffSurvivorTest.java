@@ -32,6 +32,22 @@ class CutOffSurvivorTest extends FakeClusterFixture {
     }
 
     @Test
+    void waitsForTheLinkOfANodeThatHasJustStarted() {
+        AtomicInteger statusCount = new AtomicInteger();
+        cluster.handler = request -> {
+            if (request.nodeId() == 1 && request.type() == FrameType.STATUS && statusCount.incrementAndGet() > 2) {
+                request.answer(new ShardStatus(List.of(), Map.of())::write);
+            } else {
+                answerRequest(request);
+            }
+        };
+
+        client.acceptDataLoss(1);
+
+        assertThat(acceptanceCount).hasValue(FakeCluster.PARTITION_COUNT + 1);
+    }
+
+    @Test
     void acceptsDataLossAfterTheStatusOfASilentNodeHasTimedOut() {
         replaceClient(cluster.createBuilder().timeout(Duration.ofSeconds(2)));
         cluster.handler = request -> {
