@@ -6,9 +6,9 @@
 
 **Cause.** By reading, a node answers status before its links are up, and `SurvivorCheck` refused on one such status. The run's logs were not kept, so this is not confirmed for that run.
 
-**Fix.** The check is repeated for up to 3 s before it refuses. Nothing is accepted while a link is missing.
+**Fix.** The check is repeated for up to 3 s before it refuses. A node that any of those checks saw running needs its link; an independent review found that a first version forgot one that missed a later request.
 
-**Test.** `CutOffSurvivorTest.waitsForTheLinkOfANodeThatHasJustStarted` failed before.
+**Test.** `CutOffSurvivorTest.waitsForTheLinkOfANodeThatHasJustStarted` and `remembersASurvivorThatStopsAnsweringDuringTheCheck` failed before.
 
 **Cost.** A refusal takes 3 s longer.
 

@@ -8,8 +8,11 @@ import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.VelocityException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
@@ -30,25 +33,27 @@ final class SurvivorCheck {
      * link may still be starting.
      */
     static CompletableFuture<Void> checkSurvivors(CallExecutor calls, int nodeId) {
-        return checkSurvivors(calls, nodeId, MonotonicClock.nanoTime() + LINK_TIMEOUT_NANOS);
+        return checkSurvivors(
+                calls, nodeId, MonotonicClock.nanoTime() + LINK_TIMEOUT_NANOS, ConcurrentHashMap.newKeySet());
     }
 
-    private static CompletableFuture<Void> checkSurvivors(CallExecutor calls, int nodeId, long linkDeadlineNanos) {
+    private static CompletableFuture<Void> checkSurvivors(
+            CallExecutor calls, int nodeId, long linkDeadlineNanos, Set<Integer> runningIds) {
         Call call = calls.createStep();
         ClusterLayout askedLayout = call.cluster().getLayout();
         return StatusMerger.requestStatus(call).thenCompose(status -> {
             ClusterLayout layout = calls.createStep().cluster().getLayout();
             if (!askedLayout.getNodes().containsAll(layout.getNodes())) {
-                return checkSurvivors(calls, nodeId, linkDeadlineNanos);
+                return checkSurvivors(calls, nodeId, linkDeadlineNanos, runningIds);
             }
             try {
-                requireConnectedSurvivors(layout, status.nodes(), nodeId);
+                requireConnectedSurvivors(layout, status.nodes(), nodeId, runningIds);
             } catch (VelocityException refusal) {
                 if (refusal.getCode() != ErrorCode.NO_QUORUM || MonotonicClock.nanoTime() - linkDeadlineNanos >= 0) {
                     throw refusal;
                 }
                 return CompletableFuture.runAsync(() -> {}, RETRY_EXECUTOR)
-                        .thenCompose(ignored -> checkSurvivors(calls, nodeId, linkDeadlineNanos));
+                        .thenCompose(ignored -> checkSurvivors(calls, nodeId, linkDeadlineNanos, runningIds));
             }
             return CompletableFuture.completedFuture(null);
         });
@@ -56,6 +61,15 @@ final class SurvivorCheck {
 
     /** Throws {@link ErrorCode#NO_QUORUM} if {@code nodeId} may lack input from a running holder of one of its groups. */
     static void requireConnectedSurvivors(ClusterLayout layout, List<Node> nodes, int nodeId) {
+        requireConnectedSurvivors(layout, nodes, nodeId, new HashSet<>());
+    }
+
+    /** Adds to {@code runningIds}, so that a survivor still counts if it misses a later status request. */
+    private static void requireConnectedSurvivors(
+            ClusterLayout layout, List<Node> nodes, int nodeId, Set<Integer> runningIds) {
+        nodes.stream()
+                .filter(peer -> peer.reachable() || nodes.stream().anyMatch(node -> reportsRunning(node, peer.id())))
+                .forEach(peer -> runningIds.add(peer.id()));
         Node target = nodes.stream()
                 .filter(node -> node.id() == nodeId)
                 .findFirst()
@@ -66,8 +80,8 @@ final class SurvivorCheck {
                     ErrorCode.NO_QUORUM, "node %s is unreachable at %s".formatted(nodeId, target.address()));
         }
         List<Integer> survivorIds = nodes.stream()
-                .filter(peer -> peer.reachable() || nodes.stream().anyMatch(node -> reportsRunning(node, peer.id())))
                 .map(Node::id)
+                .filter(runningIds::contains)
                 .filter(peerId -> lacksInput(target, peerId))
                 .filter(peerId -> layout.streamGroups()
                         .anyMatch(group -> layout.hasReplica(group, nodeId) && layout.hasReplica(group, peerId)))

@@ -48,6 +48,20 @@ class CutOffSurvivorTest extends FakeClusterFixture {
     }
 
     @Test
+    void remembersASurvivorThatStopsAnsweringDuringTheCheck() {
+        replaceClient(cluster.createBuilder().timeout(Duration.ofSeconds(2)));
+        AtomicInteger statusCount = new AtomicInteger();
+        cluster.handler = request -> {
+            if (request.nodeId() != 3 || statusCount.incrementAndGet() <= 2) {
+                answerRequest(request);
+            }
+        };
+
+        assertThat(catchThrowable(() -> client.acceptDataLoss(1))).hasMessageContaining("nodes [3] are running");
+        assertThat(acceptanceCount).hasValue(0);
+    }
+
+    @Test
     void acceptsDataLossAfterTheStatusOfASilentNodeHasTimedOut() {
         replaceClient(cluster.createBuilder().timeout(Duration.ofSeconds(2)));
         cluster.handler = request -> {
