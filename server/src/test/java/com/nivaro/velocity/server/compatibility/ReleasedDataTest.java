@@ -58,7 +58,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Opens the data that a release wrote, and expects the answers that it gave. See {@code compatibility/}. */
 @Tag("extended")
 @ParameterizedClass
-@ValueSource(strings = {ReleasedDataTest.FIRST_RELEASE, "0.2.0"})
+@ValueSource(strings = {ReleasedDataTest.FIRST_RELEASE, "0.2.0", "0.3.0"})
 final class ReleasedDataTest {
     static final String FIRST_RELEASE = "0.1.0";
 
