@@ -1,5 +1,5 @@
-# A production node: copy this file to /etc/velocity/node.yaml (docs/installation.md).
-# docs/configuration.md lists every key. Paths are relative to this file.
+# A production node: copy this file to /etc/velocity/node.yaml (docs/operate/installation.md).
+# docs/reference/configuration.md lists every key. Paths are relative to this file.
 
 # The same on every node, and fixed for the life of the cluster. Generate it with uuidgen.
 cluster_id: REPLACE-WITH-A-UUID
@@ -18,7 +18,7 @@ nodes:
 # 3 x shard_count x nodes per zone. 36 suits one or three nodes per zone with 4 shards each.
 partition_count: 36
 
-# The streams, aggregates and decisions that the cluster starts with (docs/schema.md).
+# The streams, aggregates and decisions that the cluster starts with (docs/reference/schema.md).
 schema: schema.yaml
 
 # A local SSD. The systemd unit allows writes only under /var/lib/velocity and /var/log/velocity.

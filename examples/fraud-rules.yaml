@@ -1,4 +1,4 @@
-# The rules that a fraud team typically starts with. docs/aggregates.md and docs/decisions.md explain every option.
+# The rules that a fraud team typically starts with. docs/reference/aggregates.md and docs/develop/decisions.md explain every option.
 streams:
   transactions:
     fields:

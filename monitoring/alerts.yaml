@@ -1,5 +1,5 @@
 # Prometheus alert rules. They expect the scrape job to be named velocity, and to hold the nodes of one cluster.
-# docs/operations.md has a runbook entry for each; alerts-test.yaml is their `promtool test rules` file.
+# docs/operate/operations.md has a runbook entry for each; alerts-test.yaml is their `promtool test rules` file.
 groups:
   - name: velocity
     rules:

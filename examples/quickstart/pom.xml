@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- A Java 17 project that is independent of Velocity's build: copy it anywhere (docs/getting-started.md). -->
+<!-- A Java 17 project that is independent of Velocity's build: copy it anywhere (docs/start/getting-started.md). -->
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
   <groupId>com.example</groupId>

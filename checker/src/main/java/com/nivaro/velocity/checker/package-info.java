@@ -1,6 +1,6 @@
 /**
  * The rules that the history checkers of the simulator and of the load generator share. They follow {@code
- * docs/guarantees.md}, and use no code of the nodes or of the client.
+ * docs/develop/guarantees.md}, and use no code of the nodes or of the client.
  */
 @NullMarked
 package com.nivaro.velocity.checker;

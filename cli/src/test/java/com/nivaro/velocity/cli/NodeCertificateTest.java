@@ -189,7 +189,7 @@ final class NodeCertificateTest {
     /** Python verifies strictly by default from 3.13 on. */
     @Test
     void theManualCreatesCertificatesThatPassStrictVerification(@TempDir Path setupDirectory) throws IOException {
-        String commands = Files.readAllLines(Path.of("../docs/installation.md")).stream()
+        String commands = Files.readAllLines(Path.of("../docs/operate/installation.md")).stream()
                 .dropWhile(line -> !line.startsWith("NEW_KEY="))
                 .takeWhile(line -> !line.startsWith("```"))
                 .collect(Collectors.joining("\n"));

@@ -208,7 +208,7 @@ final class DecisionCalls {
     /**
      * Returns the unquoted spelling of {@code key}, unless an earlier release has bound the quoted one, on any stream.
      * The unquoted one still wins if it alone has an outcome in {@code stream}, or has one and was given. Nodes
-     * bind no new quoted key, so the result holds until the decision runs. See journal/quoted-idempotency-keys.md.
+     * bind no new quoted key, so the result holds until the decision runs. See journal/bugs/idempotency/quoted-idempotency-keys.md.
      */
     private static CompletableFuture<Spelling> findStoredSpelling(
             Call call, StreamCodec stream, String key, ReadOptions options) {

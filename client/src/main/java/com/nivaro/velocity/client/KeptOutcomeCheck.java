@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /**
  * Replaces a binding that accepted data loss may have taken by the outcomes of its idempotency key, which can be in any
- * partition. See {@code journal/lost-bindings.md}.
+ * partition. See {@code journal/bugs/idempotency/lost-bindings.md}.
  */
 final class KeptOutcomeCheck {
     private KeptOutcomeCheck() {}

@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 /**
  * Precedes a new binding if accepted data loss may have taken one of the quoted spelling. The node of the unquoted
  * spelling may not know of that loss, so a {@code BIND} of the quoted one starts the search for kept outcomes. See {@code
- * journal/lost-quoted-binding.md}.
+ * journal/bugs/idempotency/lost-quoted-binding.md}.
  */
 final class LostQuotedBindingCheck {
     private LostQuotedBindingCheck() {}

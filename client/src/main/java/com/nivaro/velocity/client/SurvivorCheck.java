@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Keeps {@link VelocityClient#acceptDataLoss} from giving up a survivor that only the client or a third node can reach. See
- * {@code journal/reachable-survivor-given-up.md}.
+ * {@code journal/bugs/data-loss/reachable-survivor-given-up.md}.
  */
 final class SurvivorCheck {
     /** A node that has just started answers status before its links are up. */

@@ -30,7 +30,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A thread-safe client of one cluster; see {@code docs/java-client.md}.
+ * A thread-safe client of one cluster; see {@code docs/develop/java-client.md}.
  *
  * <p>Each call is retried until its timeout, and fails with {@link VelocityException}: blocking methods throw it, and
  * asynchronous ones complete their future with it. Futures complete on the client's I/O thread, so callbacks must not

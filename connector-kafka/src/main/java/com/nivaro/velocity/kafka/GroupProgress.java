@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the offsets of the assigned partitions with the history of the cluster, which a restore or an accepted data
- * loss can have moved behind them. See journal/kafka-resume.md.
+ * loss can have moved behind them. See journal/design/kafka-resume.md.
  */
 final class GroupProgress {
     private static final String OTHER_TOPICS_ADVICE =

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
-/** Keeps the {@link TopicStart} of each topic in the cluster. See journal/kafka-offsets-deleted-with-their-topic.md. */
+/** Keeps the {@link TopicStart} of each topic in the cluster. See journal/bugs/kafka/kafka-offsets-deleted-with-their-topic.md. */
 final class TopicRegistrations {
     private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(5);
 

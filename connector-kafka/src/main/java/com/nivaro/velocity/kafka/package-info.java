@@ -1,4 +1,4 @@
-/** Appends the records of Kafka topics to a stream; see docs/kafka.md. */
+/** Appends the records of Kafka topics to a stream; see docs/develop/kafka.md. */
 @NullMarked
 package com.nivaro.velocity.kafka;
 

@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 
 /**
  * Spreads the return of a node's partitions over time. A restarted node interprets the owner's code at first, so one
- * partition goes ahead and the others follow once the JIT has compiled it. Measurements: {@code journal/failover.md}.
+ * partition goes ahead and the others follow once the JIT has compiled it. Measurements: {@code journal/design/failover.md}.
  */
 final class FailbackSchedule {
     private static final long WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(1);

@@ -196,7 +196,7 @@ public final class AppendPipeline<T> {
                     "%s; this concerns every event, so %s, and run the command again"
                             .formatted(failure.getMessage(), remedy));
         }
-        // Only a conflict proves that an earlier attempt was not applied (docs/guarantees.md).
+        // Only a conflict proves that an earlier attempt was not applied (docs/develop/guarantees.md).
         rejectionHandler.accept(
                 append.source,
                 append.hadUnknownOutcome && code != ErrorCode.IDENTITY_CONFLICT

@@ -137,7 +137,8 @@ public record TimeFormat(
         return millis;
     }
 
-    // DateTimeFormatter took 40% of an import's main thread (journal/ingest.md), so the digits are read by position.
+    // DateTimeFormatter took 40% of an import's main thread (journal/design/ingest.md), so the digits are read by
+    // position.
     private long parseIsoTime(String label, String text) {
         LocalDate date = LocalDate.of(parseDigits(text, 0, 4), parsePair(text, 4, "-"), parsePair(text, 7, "-"));
         if (text.length() == DATE_LENGTH) {

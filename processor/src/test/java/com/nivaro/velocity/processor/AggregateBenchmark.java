@@ -22,7 +22,7 @@ import java.util.stream.LongStream;
 
 /**
  * Measures the memory per card of {@code examples/fraud-rules.yaml}, restarts as history grows, and the CPU time of each function on one key as
- * it grows to four million entries. The command is in {@code journal/aggregates.md}.
+ * it grows to four million entries. The command is in {@code journal/design/aggregates.md}.
  */
 final class AggregateBenchmark {
     private static final long START_TIME = 1_700_000_000_000L;

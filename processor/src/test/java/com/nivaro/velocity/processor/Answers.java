@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes the answers of {@code docs/protocol.md}. */
+/** Decodes the answers of {@code docs/internals/protocol.md}. */
 public final class Answers {
     record Append(Position position, long asOf, @Nullable Position original, List<Object> aggregates) {}
 

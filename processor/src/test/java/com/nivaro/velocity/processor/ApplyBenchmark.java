@@ -24,7 +24,7 @@ import java.util.UUID;
 /**
  * Measures the cost per event of one shard: three partitions of {@code examples/payments.yaml} on one thread, with
  * random UUID ids, skewed cards and a merchant with 5% of the traffic. The first half of the events fills the window
- * and the second half is measured. The command is in {@code journal/secondary-keys.md}.
+ * and the second half is measured. The command is in {@code journal/design/secondary-keys.md}.
  *
  * <p>Arguments: {@code owner} or {@code follower}, the event count, the number of appends per entry, and
  * optionally {@code fraud-rules} for that example, with a country and a device per card.

@@ -17,7 +17,7 @@ import java.util.UUID;
 /**
  * Measures the thread CPU time and the heap allocation of applying one guarded append of {@code
  * examples/fraud-rules.yaml}, and one refund, on a replica that does not answer. The second half of the events is
- * measured. The optional argument is the number of cards. The command is in {@code journal/compiled-schema.md}.
+ * measured. The optional argument is the number of cards. The command is in {@code journal/design/compiled-schema.md}.
  */
 final class GuardedAppendBenchmark {
     private static final int ENTRY_COUNT = 20_000;

@@ -119,7 +119,7 @@ class LateGuardedAppendTest {
         assertThat(authorizeCharge(START_TIME + 340_000, START_TIME + 400_000)).isEmpty();
     }
 
-    /** See {@code journal/guarded-appends-after-an-outage.md}. */
+    /** See {@code journal/bugs/clocks/guarded-appends-after-an-outage.md}. */
     @Test
     @ExpectedToFail(message = "the repeated charge")
     void decidesAChargeThatIsRepeatedHalfAnHourAfterItWasLost() {

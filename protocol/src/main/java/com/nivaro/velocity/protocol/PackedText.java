@@ -12,7 +12,7 @@ import java.util.HexFormat;
 import java.util.UUID;
 
 /**
- * The {@code text} encoding of {@code docs/protocol.md}, which halves the size of UUIDs and card numbers. A string has
+ * The {@code text} encoding of {@code docs/internals/protocol.md}, which halves the size of UUIDs and card numbers. A string has
  * exactly one valid encoding, so nodes compare and hash the bytes and never decode them on the data path.
  */
 public final class PackedText {

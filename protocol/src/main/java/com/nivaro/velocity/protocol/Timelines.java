@@ -3,7 +3,7 @@ package com.nivaro.velocity.protocol;
 /**
  * Keeps a partition's numbers rising when an operator accepts data loss. The partition then continues from an earlier
  * state in a new timeline, whose epochs, offsets and delta sequence numbers all exceed those that were lost. A timeline
- * that starts because epochs grew by themselves is harmless. See {@code journal/robustness.md}.
+ * that starts because epochs grew by themselves is harmless. See {@code journal/design/robustness.md}.
  */
 public final class Timelines {
     public static final long EPOCHS_PER_TIMELINE = 1_000_000;

@@ -9,14 +9,14 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Compares {@link ErrorCode} with the table of errors in {@code docs/guarantees.md}. */
+/** Compares {@link ErrorCode} with the table of errors in {@code docs/develop/guarantees.md}. */
 class ErrorTableTest {
     @ParameterizedTest
     @EnumSource(
             mode = EnumSource.Mode.EXCLUDE,
             names = {"NOT_OWNER", "WRONG_SHARD"})
     void documentsTheStatusAndTheRetryOfEachCodeThatCallersSee(ErrorCode code) throws IOException {
-        List<String[]> rows = Files.readAllLines(Path.of("../docs/guarantees.md")).stream()
+        List<String[]> rows = Files.readAllLines(Path.of("../docs/develop/guarantees.md")).stream()
                 .map(line -> line.split(" *\\| *", -1))
                 .filter(cells -> cells.length == 7 && cells[1].contains("`%s`".formatted(code.getExternalName())))
                 .toList();

@@ -142,7 +142,7 @@ class CleanRebootTest {
         assertThat(rebooted.isMarkedVerified).isFalse();
     }
 
-    /** Nodes 2 and 3 cannot tell whether node 1 has stopped; see {@code journal/clean-stop-order.md}. */
+    /** Nodes 2 and 3 cannot tell whether node 1 has stopped; see {@code journal/bugs/data-loss/clean-stop-order.md}. */
     @Test
     void waitsForItsPeerBecauseACopyOfItsDiskCouldStillUseTheCertificate() {
         group.waitUntil(node.replica::prepareReboot);
@@ -171,7 +171,7 @@ class CleanRebootTest {
         assertThat(group.waitForOwner().appliedValues).containsExactly(1, 2, 3);
     }
 
-    /** Every disk and marker is as in the previous test; see {@code journal/return-to-previous-machine.md}. */
+    /** Every disk and marker is as in the previous test; see {@code journal/bugs/data-loss/return-to-previous-machine.md}. */
     @Test
     @ExpectedToFail(message = "the values of an owner")
     void waitsAfterAReturnToASuspendedMarkerWhosePeerHasLostItsDisk() {

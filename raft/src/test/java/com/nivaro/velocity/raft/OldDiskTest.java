@@ -168,7 +168,7 @@ class OldDiskTest {
         assertWaitsForOperator();
     }
 
-    /** The three disks equal those after a power loss; see {@code journal/two-old-disks.md}. */
+    /** The three disks equal those after a power loss; see {@code journal/bugs/data-loss/two-old-disks.md}. */
     @Test
     @ExpectedToFail(message = "an owner that lacks an acknowledged value")
     void waitsAfterTwoBlockLevelRollbacksThatNothingShows() {

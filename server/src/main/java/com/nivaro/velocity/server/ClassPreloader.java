@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Loads classes before their first use. The JIT compiles a branch that names an unloaded class as a trap, so a node's
- * first election would otherwise send its shards back to the interpreter. Measurements: {@code journal/failover.md}.
+ * first election would otherwise send its shards back to the interpreter. Measurements: {@code journal/design/failover.md}.
  */
 final class ClassPreloader {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClassPreloader.class);

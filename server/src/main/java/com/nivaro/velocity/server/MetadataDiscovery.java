@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 
 /**
  * Fetches newer metadata from the configured or connecting nodes whose addresses the map lacks. There are no links to
- * them, although they can be the only current members that run. See {@code journal/outdated-map-without-a-new-node.md}.
+ * them, although they can be the only current members that run. See {@code journal/bugs/data-loss/outdated-map-without-a-new-node.md}.
  */
 final class MetadataDiscovery implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);

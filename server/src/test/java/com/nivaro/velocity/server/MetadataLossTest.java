@@ -344,7 +344,7 @@ final class MetadataLossTest {
                 .hasMessageContaining("the idempotency key was used for another request");
     }
 
-    /** See {@code journal/decisions-across-a-data-loss.md}. */
+    /** See {@code journal/bugs/idempotency/decisions-across-a-data-loss.md}. */
     @Test
     void refusesADelayedDecisionWhoseLostBindingWasReplaced() throws IOException {
         String otherCard = IntStream.iterate(0, index -> index + 1)

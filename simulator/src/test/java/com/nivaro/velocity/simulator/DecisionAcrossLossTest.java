@@ -62,7 +62,7 @@ class DecisionAcrossLossTest {
         assertNoReadMissesRefund();
     }
 
-    /** See {@code journal/decisions-across-a-data-loss.md}. */
+    /** See {@code journal/bugs/idempotency/decisions-across-a-data-loss.md}. */
     @Test
     void answersNoFenceBeforeTheLoggedDecisionCommitsIfTheMetadataIsLate() {
         sendFence();

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 
 /**
  * Random commands, full disks and dead nodes under traffic, with the server's planner and scheduler. An operator then
- * follows {@code docs/scaling.md}, and the cluster must become healthy with a correct history.
+ * follows {@code docs/operate/scaling.md}, and the cluster must become healthy with a correct history.
  */
 final class MoveRecoveryRun implements AutoCloseable {
     /** The scheduler's clock runs this much faster than the nodes', so a node counts as dead after one second. */

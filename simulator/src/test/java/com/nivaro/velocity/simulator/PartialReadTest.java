@@ -128,7 +128,7 @@ class PartialReadTest {
         assertThat(answer.header().stalenessMillis()).isEqualTo(answer.header().asOf());
     }
 
-    /** See {@code journal/partial-read-after-a-restart.md}. */
+    /** See {@code journal/bugs/clients/partial-read-after-a-restart.md}. */
     @Test
     void acceptsAReflectedTokenOfTheMissingSourceAfterARestart() {
         scenario.append(scenario.createCharge(5));

@@ -16,7 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** The known issues of {@code docs/clocks.md}: faults that no clock of the cluster contradicts while they last. */
+/** The known issues of {@code docs/develop/clocks.md}: faults that no clock of the cluster contradicts while they last. */
 class UndetectableClockFaultsTest {
     private static final long DAY_MILLIS = 86_400_000;
 

@@ -9,7 +9,7 @@ import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
 import com.nivaro.velocity.simulator.history.Response.Aggregates;
 import org.junit.jupiter.api.Test;
 
-/** See {@code journal/answers-before-a-comparison.md}. */
+/** See {@code journal/bugs/divergence/answers-before-a-comparison.md}. */
 class UndetectedDivergenceTest {
     @Test
     @ExpectedToFail(message = "the answer of the diverged replica")

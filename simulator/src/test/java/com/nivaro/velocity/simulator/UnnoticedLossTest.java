@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Source partition 0 loses a delivered event while the merchant's nodes 1 to 3 are down, and is down when they return. See
- * {@code journal/lost-token-of-a-missing-source.md}.
+ * {@code journal/bugs/data-loss/lost-token-of-a-missing-source.md}.
  */
 class UnnoticedLossTest {
     private final Scenario scenario = createScenarioWithSourceOnNodes4To6();

@@ -15,7 +15,7 @@ import java.util.function.LongSupplier;
  * <p>A packet costs as much CPU as about ten requests, so the loop limits its rate of socket writes: each write delays
  * the next iteration. An idle loop still sends at once, and a busy one sends batches. A pause is short, because it also
  * delays input, so with many sockets the rate is kept by {@link #writeDeferrable} skipping iterations. Measurements:
- * {@code journal/write-pacing.md} and {@code journal/scale-out.md}.
+ * {@code journal/design/write-pacing.md} and {@code journal/measurements/scale-out.md}.
  */
 public final class PacedEventLoop extends ClockedEventLoop {
     private static final long MAX_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(1000);

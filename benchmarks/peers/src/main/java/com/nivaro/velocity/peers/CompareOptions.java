@@ -38,7 +38,7 @@ final class CompareOptions {
 
     // Shows the stall of a snapshot, without which Aeron can never truncate its log.
     // Off by default: the stall makes every step miss the limit. Turn on for one rate, in a run of its own.
-    // Journal entry: journal/peers.md, "Aeron Cluster".
+    // Journal entry: journal/measurements/peers.md, "Aeron Cluster".
     @Option(
             names = "--snapshot-at",
             paramLabel = "3s",
@@ -59,7 +59,7 @@ final class CompareOptions {
 
     // Removes the wake-up time of halted virtual CPUs from the latency tail.
     // Off by default: it keeps every CPU busy. Turn on in a virtual machine that runs nothing else.
-    // Measurements: journal/zone-lab.md.
+    // Measurements: journal/design/zone-lab.md.
     @Option(names = "--poll-idle-cpus", description = "Keep idle CPUs from halting.")
     boolean pollsIdleCpus;
 

@@ -82,7 +82,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
     // Removes the wake-up time of halted virtual CPUs from the latency tail.
     // Off by default: it keeps every CPU busy, which slows down whatever else the machine runs and hides the CPU time
     // that a hypervisor reports. Turn on in a virtual machine that runs nothing else.
-    // Measurements: journal/zone-lab.md.
+    // Measurements: journal/design/zone-lab.md.
     @Option(names = "--poll-idle-cpus", description = "Keep idle CPUs from halting.")
     private boolean pollsIdleCpus;
 

@@ -35,7 +35,7 @@ public final class FaultTestCommand implements Callable<Integer> {
             names = "--faults",
             paramLabel = "NAME",
             split = ",",
-            description = "The faults to inject; docs/testing.md lists them (default: all).")
+            description = "The faults to inject; docs/internals/testing.md lists them (default: all).")
     private List<String> faultNames = new ArrayList<>();
 
     @Option(

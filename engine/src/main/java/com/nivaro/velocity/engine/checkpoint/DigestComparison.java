@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds out which replica has diverged. Replicas exchange their last {@link StateDigest} sample. One that differs from a
  * voter, and that no voter confirms, is quarantined: it replicates and votes, but serves nothing. If two voters agree
- * against it, it also needs a checkpoint from them, as does one that finds its own windows damaged. See {@code journal/halts.md}.
+ * against it, it also needs a checkpoint from them, as does one that finds its own windows damaged. See {@code journal/design/halts.md}.
  */
 public final class DigestComparison {
     private static final long SEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);

@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * When a shard has learned from the metadata of accepted data loss, which can take the binding of a running decision.
- * See {@code journal/decisions-across-a-data-loss.md}.
+ * See {@code journal/bugs/idempotency/decisions-across-a-data-loss.md}.
  */
 public final class AcceptedLossTracker {
     /** The time in which the other nodes get the same metadata, and commit the decisions that they had logged. */

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Estimates cluster time: the second-highest of the local wall clock and recent samples of the other two zones, so that
  * one wrong clock changes nothing. A forward step of the wall clocks is disputed for some time, in which cluster time
- * continues without it. {@code journal/log-time.md} and {@code journal/simultaneous-clock-step.md} have the reasons for
+ * continues without it. {@code journal/design/log-time.md} and {@code journal/bugs/clocks/simultaneous-clock-step.md} have the reasons for
  * each rule. The getters describe the last {@link #update}.
  */
 public final class ClusterClock {

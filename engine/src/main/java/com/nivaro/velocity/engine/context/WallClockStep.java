@@ -5,7 +5,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 
 /**
  * Measures how far the local wall clock has moved ahead of the monotonic clock. The step counts until the wall clock goes
- * back, or until {@link ClusterClock} accepts it ({@code journal/simultaneous-clock-step.md}).
+ * back, or until {@link ClusterClock} accepts it ({@code journal/bugs/clocks/simultaneous-clock-step.md}).
  */
 final class WallClockStep {
     /** The two clocks may drift apart by one part in this many. */

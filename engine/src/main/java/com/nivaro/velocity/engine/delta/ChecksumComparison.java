@@ -10,7 +10,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 
 /**
  * Compares the last run that a destination has applied with its source's, so that the deltas of a diverged replica are
- * found even if no further run follows ({@code journal/deltas-of-a-diverged-source.md}).
+ * found even if no further run follows ({@code journal/bugs/divergence/deltas-of-a-diverged-source.md}).
  */
 final class ChecksumComparison {
     private static final int TRIMS_PER_COMPARISON = 10;

@@ -5,7 +5,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 
 /**
  * Moves deltas and proofs between shards, for all replicas of one shard together. The protocol is described in {@code
- * docs/architecture.md}, and its measurements in {@code journal/delta-streams.md}.
+ * docs/internals/architecture.md}, and its measurements in {@code journal/design/delta-streams.md}.
  */
 public final class ShardDeltas {
     final DeltaPublisher publisher;

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Passes the writes of a follower's clients to the owner, and answers them when this replica applies their commands.
- * That takes one round trip between zones, where a client of the owner needs two ({@code journal/local-answers.md}).
+ * That takes one round trip between zones, where a client of the owner needs two ({@code journal/design/local-answers.md}).
  */
 public final class WriteForwarder {
     private static final int MAX_BATCH_BYTES = 128 * 1024;

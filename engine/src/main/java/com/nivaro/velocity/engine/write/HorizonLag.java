@@ -6,7 +6,7 @@ import com.nivaro.velocity.processor.state.TimeSteps;
 
 /**
  * Computes how far the {@link RetentionHorizon} must stay behind cluster time, so that only elapsed time expires events
- * ({@code journal/expiry-under-wrong-clocks.md}). Every replica measures, so a change of owner loses no time.
+ * ({@code journal/bugs/clocks/expiry-under-wrong-clocks.md}). Every replica measures, so a change of owner loses no time.
  */
 public final class HorizonLag {
     /** The horizon gains one part in this many on elapsed time, which covers the drift of a monotonic clock. */

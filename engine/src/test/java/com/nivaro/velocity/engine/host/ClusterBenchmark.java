@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 /**
  * Measures the engine's CPU time per authorization and node: three nodes of three shards on one thread, in virtual time,
  * without sockets and disks. Each shard runs once per 0.5 ms, and zones are 1 ms apart. The traffic has the skew and the
- * reads of {@code workloads/peak.yaml}, without refunds. The command is in {@code journal/delta-streams.md}.
+ * reads of {@code workloads/peak.yaml}, without refunds. The command is in {@code journal/design/delta-streams.md}.
  *
  * <p>Arguments: the partition count, the authorizations per second, and the virtual seconds, of which the first third
  * is not measured.

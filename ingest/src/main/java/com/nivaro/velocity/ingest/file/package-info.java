@@ -1,4 +1,4 @@
-/** Imports CSV and JSON Lines; see docs/import.md. */
+/** Imports CSV and JSON Lines; see docs/develop/import.md. */
 @NullMarked
 package com.nivaro.velocity.ingest.file;
 

@@ -15,7 +15,7 @@ import java.util.List;
 
 /**
  * Whether a partition has applied {@link CommandType#ACTIVATE_RULES}, and the state that follows from it. Until then its
- * commands have the results of release 0.2.0 ({@code journal/late-events-and-sliding-limits.md}).
+ * commands have the results of release 0.2.0 ({@code journal/bugs/clocks/late-events-and-sliding-limits.md}).
  */
 public final class EvaluationRules {
     private static final long NO_TIME = -1;

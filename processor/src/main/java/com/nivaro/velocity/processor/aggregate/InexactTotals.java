@@ -5,7 +5,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.stream.Stream;
 
-/** The {@link InexactColumns} of all secondary keys of a partition. See {@code journal/totals-after-data-loss.md}. */
+/** The {@link InexactColumns} of all secondary keys of a partition. See {@code journal/bugs/data-loss/totals-after-data-loss.md}. */
 public record InexactTotals(PartitionWindows windows) {
     /** Records that any event which a source has accepted by {@code logTime} may be missing or counted wrongly. */
     public void markAll(long logTime) {

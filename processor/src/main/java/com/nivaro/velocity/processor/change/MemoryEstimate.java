@@ -8,7 +8,7 @@ import com.nivaro.velocity.protocol.SchemaProgress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Estimates the memory of a new column in one zone, with the sizes in {@code docs/aggregates.md}. */
+/** Estimates the memory of a new column in one zone, with the sizes in {@code docs/reference/aggregates.md}. */
 record MemoryEstimate(long eventCount, long timeSpanMillis, long keyCount, long keyWindowMillis) {
     private static final int BYTES_PER_KEY = 57;
 

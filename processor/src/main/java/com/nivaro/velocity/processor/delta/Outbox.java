@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The deltas that this partition has produced for secondary keys, numbered from 1 for each destination. Those of one
  * log entry form a {@link DeltaRun} per destination. All runs go to one log in native memory, which normally is only
  * appended to and trimmed. What outgrows it moves to the {@link Backlogs}, and from there to disk with the next
- * checkpoint ({@code journal/delta-streams.md}).
+ * checkpoint ({@code journal/design/delta-streams.md}).
  */
 public final class Outbox implements AutoCloseable {
     /** Half of it holds what 500,000 deltas per second add between two trims, and fits one huge page. */

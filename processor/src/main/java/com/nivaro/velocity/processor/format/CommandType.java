@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The commands of a log entry. A command is a {@code u8} code, a {@code var} length and a body, in the encodings of
- * {@code docs/protocol.md}. Codes and bodies are stored in the log: to change a body, add a type.
+ * {@code docs/internals/protocol.md}. Codes and bodies are stored in the log: to change a body, add a type.
  */
 public enum CommandType {
     /** A new event; see {@link AppendCommand}. */

@@ -8,7 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /**
- * A validated decision body of {@code docs/protocol.md}, which fills {@code array}, and the offsets of its parts. The
+ * A validated decision body of {@code docs/internals/protocol.md}, which fills {@code array}, and the offsets of its parts. The
  * idempotency key is empty if the decision guards an append.
  */
 public record DecisionBody(

@@ -10,7 +10,7 @@ import org.agrona.UnsafeApi;
  * guarantees that each is inside a live {@link NativeMemory} block.
  *
  * <p>A {@code MemorySegment} is many times slower until the optimizing compiler has reached its caller, which overloads
- * a node that has just started. Measurements: {@code journal/warm-up.md}.
+ * a node that has just started. Measurements: {@code journal/design/warm-up.md}.
  */
 public final class RawMemory {
     private RawMemory() {}

@@ -28,7 +28,7 @@ import com.nivaro.velocity.protocol.frame.RequestFlags;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Validates the read requests of {@code docs/protocol.md} and writes their answers, with the schema at that later time. */
+/** Validates the read requests of {@code docs/internals/protocol.md} and writes their answers, with the schema at that later time. */
 public final class ReadRequests {
     private static final byte[][] NO_RECORD_KEYS = {};
 

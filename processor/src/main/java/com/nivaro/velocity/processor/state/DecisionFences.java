@@ -5,7 +5,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 
 /**
  * Counts a partition's fences. Each says that some partition has lost bindings, so a later decision needs a check of its
- * binding that began after the fence. See {@code journal/decisions-across-a-data-loss.md}.
+ * binding that began after the fence. See {@code journal/bugs/idempotency/decisions-across-a-data-loss.md}.
  */
 public final class DecisionFences {
     private long count;

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the aggregates from before each event that was appended with {@code exclude_current}, and replays them to its
- * retries ({@code journal/retried-answers.md}). A record is a {@code u8} version, the {@code var} time of the event, the
+ * retries ({@code journal/design/retried-answers.md}). A record is a {@code u8} version, the {@code var} time of the event, the
  * {@code position} and {@code var} as_of of the answer, the {@code aggregates} and, if needed, the {@link AnswerHashIds}.
  */
 public final class FirstAnswers {

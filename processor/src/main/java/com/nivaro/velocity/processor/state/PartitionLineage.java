@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
 
-/** The {@linkplain Timeline timelines} that lead to a partition's state. See {@code journal/lineage.md}. */
+/** The {@linkplain Timeline timelines} that lead to a partition's state. See {@code journal/design/lineage.md}. */
 public final class PartitionLineage {
     /** Oldest first. Exactly one has the id {@link Timeline#CURRENT_CLUSTER}. */
     private List<Fork> forks = List.of(new Fork(Timeline.CURRENT_CLUSTER, 0, List.of()));

@@ -14,7 +14,7 @@ import java.util.function.ToLongFunction;
 /**
  * The replicated time from which retentions count back. An event at or before this time minus its stream's retention is
  * refused, is absent, and may be deleted. It follows log time at a distance, the lag, which the owner raises by every jump that elapsed time does not support
- * ({@code journal/expiry-under-wrong-clocks.md}). Until a partition has logged a lag, the horizon pauses after a jump
+ * ({@code journal/bugs/clocks/expiry-under-wrong-clocks.md}). Until a partition has logged a lag, the horizon pauses after a jump
  * instead, as in release 0.2.0. What has expired stays expired when a retention is lengthened or removed.
  */
 public final class RetentionHorizon {

@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The commands {@link CommandType#TIME_STEP} and {@link CommandType#HORIZON_LAG}, and the state that they change ({@code
- * journal/log-time.md}).
+ * journal/design/log-time.md}).
  */
 public record TimeSteps(PartitionComponents components) {
     /** The time that operators have to correct clocks which the applications share with the nodes. */

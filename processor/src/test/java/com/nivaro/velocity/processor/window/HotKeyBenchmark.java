@@ -3,7 +3,7 @@ package com.nivaro.velocity.processor.window;
 import com.nivaro.velocity.processor.memory.NativeMemory;
 import java.util.SplittableRandom;
 
-/** One dense key per scenario, in simulated time. The command and results are in {@code journal/windows.md}. */
+/** One dense key per scenario, in simulated time. The command and results are in {@code journal/design/windows.md}. */
 final class HotKeyBenchmark {
     private static final int READ_COUNT = 1_000_000;
     private static final int BATCH_SIZE = 32;

@@ -6,7 +6,7 @@ import java.util.concurrent.Executors;
 
 /**
  * Fills the card and merchant windows of 12 partitions at one log time, as a node does at its start, with page faults but
- * without reading or decoding inputs. Arguments: the event count, the thread count. Results: {@code journal/windows.md}.
+ * without reading or decoding inputs. Arguments: the event count, the thread count. Results: {@code journal/design/windows.md}.
  */
 final class ReplayBenchmark {
     private static final int PARTITION_COUNT = 12;

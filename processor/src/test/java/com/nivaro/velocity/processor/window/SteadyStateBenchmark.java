@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 /**
  * One shard's card and merchant windows under {@code workloads/peak.yaml}, in simulated time: 3 of 12 partitions, one of
  * them owned, each with a log entry per millisecond. Arguments: the cluster's events per second, simulated minutes. The
- * command and results are in {@code journal/windows.md}.
+ * command and results are in {@code journal/design/windows.md}.
  */
 final class SteadyStateBenchmark {
     private static final long WINDOW_MILLIS = 300_000;

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 
-/** A growable, reusable output buffer for the encodings in {@code docs/protocol.md}. Not thread-safe. */
+/** A growable, reusable output buffer for the encodings in {@code docs/internals/protocol.md}. Not thread-safe. */
 public final class ByteWriter {
     private static final int MAX_VARLONG_BYTES = 10;
 

@@ -8,7 +8,7 @@ import java.math.BigInteger;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** One value of the {@code aggregates} encoding in {@code docs/protocol.md}. */
+/** One value of the {@code aggregates} encoding in {@code docs/internals/protocol.md}. */
 public final class AggregateValues {
     private static final int TAG_NONE = 0;
     private static final int TAG_INT64 = 1;

@@ -6,7 +6,7 @@ import com.nivaro.velocity.protocol.codec.MalformedDataException;
 /**
  * The steps of {@link FrameType#BACKUP_STEP}. One replica of every partition completes a step before any replica starts
  * the next. Each kind of command thus ends before the kind that it depends on: a trim depends on a delivery, a delivery
- * on a write, and a decision on a binding. See {@code journal/backup.md}.
+ * on a write, and a decision on a binding. See {@code journal/design/backup.md}.
  */
 public enum BackupStep {
     /** Takes a checkpoint, so that the next one is short and few entries are recorded. */

@@ -5,7 +5,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
-/** The first byte after a frame's length. Bodies are in {@code docs/protocol.md}. */
+/** The first byte after a frame's length. Bodies are in {@code docs/internals/protocol.md}. */
 public enum FrameType {
     HELLO(1),
     WELCOME(2),

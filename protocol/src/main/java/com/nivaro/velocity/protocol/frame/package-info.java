@@ -1,4 +1,4 @@
-/** The frames of the binary protocol; see {@code docs/protocol.md}. */
+/** The frames of the binary protocol; see {@code docs/internals/protocol.md}. */
 @NullMarked
 package com.nivaro.velocity.protocol.frame;
 

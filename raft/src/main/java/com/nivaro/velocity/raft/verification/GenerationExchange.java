@@ -16,7 +16,7 @@ import java.util.TreeSet;
 /**
  * Lets the peers of a replica remember how far its disk has come, which exposes an old copy even if a marker vouches for
  * it. A peer replaces the generation that it has stored only by that of a history which contains it. Each side sends
- * only durable state. See {@code journal/return-to-previous-machine.md}.
+ * only durable state. See {@code journal/bugs/data-loss/return-to-previous-machine.md}.
  *
  * <p>Before the second feature level nothing is stored or sent, and every peer counts as having compared.
  */

@@ -11,7 +11,7 @@ import java.util.List;
 /**
  * The last state of a replica that stops while another voter is down. It neither votes nor acknowledges any more, and
  * stores a certificate of the remaining peer, with which it can be verified after a reboot. See {@code
- * journal/clean-reboot.md}.
+ * journal/design/clean-reboot.md}.
  */
 public final class Suspension {
     private final ReplicaContext context;

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * own answer counts only once it has them all. A learner needs only the answer and the log of a confirmed owner, and a
  * replica that stopped in {@link Suspension} only the answer of its peer. A replica whose marker says that it was verified
  * needs only one peer that vouches for it in the {@link GenerationExchange}. At most one disk of a proof may be a known
- * copy. See {@code journal/disk-verification.md} and {@code journal/membership.md}.
+ * copy. See {@code journal/design/disk-verification.md} and {@code journal/design/membership.md}.
  */
 public final class Verification {
     private static final String COMMAND = "`velocity node accept-data-loss`";

@@ -1,4 +1,4 @@
-/** Online backups and their restore: the node's side and the operator's. See {@code docs/backup.md}. */
+/** Online backups and their restore: the node's side and the operator's. See {@code docs/operate/backup.md}. */
 @NullMarked
 package com.nivaro.velocity.server.backup;
 

@@ -21,7 +21,7 @@ import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
 
 /**
- * The settings of one node, as {@code docs/configuration.md} describes them.
+ * The settings of one node, as {@code docs/reference/configuration.md} describes them.
  *
  * @param layout the map of a new cluster with the configured nodes; the one in effect is in the node's metadata
  */
@@ -112,7 +112,7 @@ public record NodeConfig(
                         : computeDefaultShardCount(layout, nodeId),
                 // Keeps the scheduler from queueing a shard or the log writer behind another thread for milliseconds.
                 // Off by default: nodes that share CPUs would all choose the same ones. Turn on when the node has its
-                // CPUs to itself. Measurements: journal/thread-placement.md.
+                // CPUs to itself. Measurements: journal/design/thread-placement.md.
                 root.hasKey("pin_threads") && root.getBoolean("pin_threads"),
                 memoryBudgetBytes,
                 root.hasKey("filter_budget") ? root.getSizeBytes("filter_budget") : memoryBudgetBytes / 2,

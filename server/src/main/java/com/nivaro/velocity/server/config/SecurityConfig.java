@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The settings of {@code docs/security.md}, apart from TLS.
+ * The settings of {@code docs/operate/security.md}, apart from TLS.
  *
  * @param credentialsFile null if callers are not authenticated
  * @param secret present if {@code credentialsFile} is

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A restored node's vote on the cluster's id: the acceptor of single-decree Paxos. The node is locked to an id once a
- * quorum has accepted it. See {@code journal/stopped-holder-of-a-restore-lock.md}. Not thread-safe.
+ * quorum has accepted it. See {@code journal/bugs/backup/stopped-holder-of-a-restore-lock.md}. Not thread-safe.
  */
 final class RestoreLock {
     private final @Nullable MarkerFile marker;

@@ -11,7 +11,7 @@ import java.util.UUID;
 
 /**
  * A marker in tmpfs that exists from a node's restore until its first start. Without it, a restored disk may be an old
- * copy on a rebooted machine. See {@code journal/second-incarnation-of-a-restore.md}.
+ * copy on a rebooted machine. See {@code journal/bugs/backup/second-incarnation-of-a-restore.md}.
  */
 public record RestoreMarker(UUID clusterId, int nodeId) {
     public RestoreMarker(NodeConfig config) {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * The cluster map that {@code velocity restore} proposes. Its cluster id is random, so that no two restores share one
  * even if their configurations do. Nodes are restored independently, so one node's proposal must become the map of all:
  * that of the lowest restored node among a waiting majority. They agree on the id by single-decree Paxos, so
- * another node can finish with the same id. See {@code journal/stopped-holder-of-a-restore-lock.md}.
+ * another node can finish with the same id. See {@code journal/bugs/backup/stopped-holder-of-a-restore-lock.md}.
  */
 public final class RestoredMap {
     /** How long a node with a lower id may be missing before it is passed over. */

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The HTTP API of one node, on an embedded client; see {@code docs/http-api.md}. */
+/** The HTTP API of one node, on an embedded client; see {@code docs/develop/http-api.md}. */
 public final class HttpGateway implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpGateway.class);
     private static final int MAX_IN_FLIGHT_REQUESTS = 131_072;

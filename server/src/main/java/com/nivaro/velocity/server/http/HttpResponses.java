@@ -16,7 +16,7 @@ import java.util.function.LongPredicate;
 
 /**
  * Encodes the response for a result of {@link ApiHandler} into one buffer, which is cheaper than Netty's header map and
- * encoder ({@code journal/client.md}). No header holds text from the request.
+ * encoder ({@code journal/design/client.md}). No header holds text from the request.
  */
 final class HttpResponses {
     /** The body is written first, at this offset, because the head holds its length. */

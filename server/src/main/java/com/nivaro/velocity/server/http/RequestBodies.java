@@ -12,7 +12,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes the request bodies of {@code docs/http-api.md}. The client checks them against the schema. */
+/** Decodes the request bodies of {@code docs/develop/http-api.md}. The client checks them against the schema. */
 final class RequestBodies {
     private static final int MAX_BATCH_SIZE = 10_000;
     private static final int MAX_INCLUDE_COUNT = 64;

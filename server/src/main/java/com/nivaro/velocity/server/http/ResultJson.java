@@ -28,7 +28,7 @@ import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
 
-/** Renders the client's results as the JSON of {@code docs/http-api.md}. */
+/** Renders the client's results as the JSON of {@code docs/develop/http-api.md}. */
 public final class ResultJson {
     private static final JsonFactory FACTORY = JsonFactory.builder()
             .recyclerPool(JsonRecyclerPools.threadLocalPool())

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /**
  * The leader's work around accepted data loss. It repairs metadata that the group has lost from what the nodes still have,
- * and records what a partition would forget with its disks. See {@code journal/metadata-loss.md}.
+ * and records what a partition would forget with its disks. See {@code journal/design/metadata-loss.md}.
  *
  * @param timeline that of the leader's epoch
  */

@@ -11,7 +11,7 @@ import java.util.Set;
 
 /**
  * The free disk space and memory that each node will have once its replicas are complete. Space that a move frees counts only after
- * the node has reported it. See {@code journal/move-recovery.md}.
+ * the node has reported it. See {@code journal/design/move-recovery.md}.
  */
 final class NodeSpace {
     private final ClusterLayout layout;

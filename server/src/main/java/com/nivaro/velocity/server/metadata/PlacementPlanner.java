@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
  * Plans the moves that empty the draining nodes and balance the others: replicas within each zone, then ownership. It
  * starts from the target placement, and makes only moves that narrow a gap by a margin, so a second plan is empty. It
  * avoids dead nodes and full disks, unless a draining node has no other target. See
- * {@code journal/metadata.md}.
+ * {@code journal/design/metadata.md}.
  */
 final class PlacementPlanner {
     /** The weight of a partition with the median load. Half of it stands for its data, and half for its load. */

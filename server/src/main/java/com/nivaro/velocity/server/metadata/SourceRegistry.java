@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /**
  * Adds {@link SourceRegistration}s to the metadata. None is evicted, so a source without one is new unless the command is
- * refused with {@code NOT_FOUND}. See {@code journal/kafka-offsets-deleted-with-their-topic.md}.
+ * refused with {@code NOT_FOUND}. See {@code journal/bugs/kafka/kafka-offsets-deleted-with-their-topic.md}.
  */
 final class SourceRegistry {
     private static final int MAX_STREAM_BYTES = 128 << 10;

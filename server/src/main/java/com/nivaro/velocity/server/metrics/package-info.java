@@ -1,4 +1,4 @@
-/** A node's Prometheus metrics; see {@code docs/monitoring.md}. No label holds text from a request. */
+/** A node's Prometheus metrics; see {@code docs/operate/monitoring.md}. No label holds text from a request. */
 @NullMarked
 package com.nivaro.velocity.server.metrics;
 

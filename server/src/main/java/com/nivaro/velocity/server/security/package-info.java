@@ -1,4 +1,4 @@
-/** Credentials, roles, the cluster secret and the audit log; see {@code docs/security.md}. */
+/** Credentials, roles, the cluster secret and the audit log; see {@code docs/operate/security.md}. */
 @NullMarked
 package com.nivaro.velocity.server.security;
 

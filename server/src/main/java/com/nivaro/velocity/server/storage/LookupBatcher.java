@@ -12,7 +12,7 @@ import java.util.function.BooleanSupplier;
 /**
  * Runs the lookups of all partitions that may wait a few milliseconds, such as those of refunds, on one thread. A batch
  * shares its context switches and notifications of the disk, which are most of a lookup's cost ({@code
- * journal/history-index.md}).
+ * journal/design/history-index.md}).
  */
 final class LookupBatcher implements Runnable {
     /** A query reads its keys one after another, so one with more keys is faster by itself. */

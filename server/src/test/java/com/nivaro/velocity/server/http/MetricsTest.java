@@ -104,7 +104,8 @@ class MetricsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"monitoring/alerts.yaml", "monitoring/grafana-dashboard.json", "docs/monitoring.md"})
+    @ValueSource(
+            strings = {"monitoring/alerts.yaml", "monitoring/grafana-dashboard.json", "docs/operate/monitoring.md"})
     void exportsEveryMetricThatAFileNames(String file) throws IOException {
         assertThat(findMatches(METRIC_NAME, readFile(file).replace(CONNECTOR_METRIC_NAME, "")))
                 .isNotEmpty()
@@ -114,8 +115,8 @@ class MetricsTest {
     @Test
     void documentsEveryMetricAndEveryAlert() throws IOException {
         assertThat(findMatches("# TYPE (velocity_\\w+)", scrapeNode(1)))
-                .isSubsetOf(findMatches(METRIC_NAME, readFile("docs/monitoring.md")));
-        assertThat(findMatches("\\| `(Velocity\\w+)` \\|", readFile("docs/operations.md")))
+                .isSubsetOf(findMatches(METRIC_NAME, readFile("docs/operate/monitoring.md")));
+        assertThat(findMatches("\\| `(Velocity\\w+)` \\|", readFile("docs/operate/operations.md")))
                 .isNotEmpty()
                 .isEqualTo(findMatches("alert: (\\w+)", readFile("monitoring/alerts.yaml")));
     }

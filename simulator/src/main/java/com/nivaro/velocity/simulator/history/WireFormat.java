@@ -48,7 +48,7 @@ import java.util.function.IntConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Encodes requests and decodes responses as {@code docs/protocol.md} gives them, for the simulator's schema. */
+/** Encodes requests and decodes responses as {@code docs/internals/protocol.md} gives them, for the simulator's schema. */
 public final class WireFormat {
     private static final int STREAM = 0;
     private static final int EXPIRING_STREAM = 2;

@@ -30,7 +30,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The backups of one cluster, laid out as in {@code docs/backup.md}. Methods that write need {@link #lockDirectory}. */
+/** The backups of one cluster, laid out as in {@code docs/operate/backup.md}. Methods that write need {@link #lockDirectory}. */
 public record BackupDirectory(Path root) {
     private static final String CATALOG_SUFFIX = ".backup";
     private static final String FILES_NAME = "files";

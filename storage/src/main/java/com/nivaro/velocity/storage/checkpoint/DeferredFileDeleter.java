@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Deletes files in the background at a limited rate, because freeing gigabytes at once delays the WAL's fsync
- * ({@code journal/library-review.md}). Thread-safe.
+ * ({@code journal/measurements/library-review.md}). Thread-safe.
  */
 final class DeferredFileDeleter implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(DeferredFileDeleter.class);

@@ -9,7 +9,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 
-/** The layout of one partition's directory, as given in {@code docs/storage.md}. */
+/** The layout of one partition's directory, as given in {@code docs/internals/storage.md}. */
 record PartitionPaths(Path root) {
     private static final String STORE_PREFIX = "store-";
     private static final String INCOMING_NAME = "incoming";

@@ -14,7 +14,7 @@ import java.io.OutputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One end of the checkpoint transfer protocol in {@code docs/storage.md}: checksummed messages over a byte stream. */
+/** One end of the checkpoint transfer protocol in {@code docs/internals/storage.md}: checksummed messages over a byte stream. */
 public final class TransferStream {
     public static final int VERSION = 1;
     static final int BLOCK_BYTES = Pacer.STEP_BYTES;

@@ -1,4 +1,4 @@
-/** Durable partition state: checkpoints, the record store, and their transfer. See {@code docs/storage.md}. */
+/** Durable partition state: checkpoints, the record store, and their transfer. See {@code docs/internals/storage.md}. */
 @NullMarked
 package com.nivaro.velocity.storage.checkpoint;
 

@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads blocks together through {@code io_uring}, for a fraction of the CPU time and latency of blocking reads ({@code
- * journal/history-index.md}). It is only a shortcut: the caller reads each block that it did not get in the ordinary
+ * journal/design/history-index.md}). It is only a shortcut: the caller reads each block that it did not get in the ordinary
  * way, which also reports the errors. Thread-safe.
  */
 public final class BatchReads {

@@ -10,7 +10,7 @@ import java.nio.file.StandardOpenOption;
 
 /**
  * Reads a file past the page cache, whose read-ahead of megabytes per request would delay log writes ({@code
- * journal/background-io.md}). Not thread-safe.
+ * journal/design/background-io.md}). Not thread-safe.
  */
 public final class DirectInputStream extends InputStream {
     private final FileChannel channel;

@@ -10,7 +10,7 @@ import java.nio.file.StandardOpenOption;
 
 /**
  * Writes a file at a limited rate and past the page cache, whose growth would stall the whole node ({@code
- * journal/background-io.md}). The file is complete only after {@link #finishFile}. Not thread-safe.
+ * journal/design/background-io.md}). The file is complete only after {@link #finishFile}. Not thread-safe.
  */
 public final class DirectOutputStream extends OutputStream {
     private final Pacer pacer;

@@ -6,7 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
-/** Deletes files in steps, because freeing many blocks at once delays log writes ({@code journal/background-io.md}). */
+/** Deletes files in steps, because freeing many blocks at once delays log writes ({@code journal/design/background-io.md}). */
 public final class FileShrinker {
     public static final int STEP_BYTES = 1 << 20;
 

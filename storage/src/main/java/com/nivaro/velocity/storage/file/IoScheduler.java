@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
 /**
  * Paces all background I/O of a node by the latency of its log writes. Each kind of work has a range of rates. A slow log
  * write halves the share of that range which is granted, and the share then recovers steadily, so background work takes
- * what the disk can spare. Measurements: {@code journal/background-io.md}.
+ * what the disk can spare. Measurements: {@code journal/design/background-io.md}.
  */
 public final class IoScheduler {
     /** A shorter log write is never slow, because it takes little of the latency limit. */

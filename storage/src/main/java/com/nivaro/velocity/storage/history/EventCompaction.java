@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Removes expired events and outcomes from the segments that {@link SegmentExpiry} selects, one segment per step ({@code
- * journal/expired-events-beside-newer-ones.md}). One thread prepares steps at a time.
+ * journal/bugs/retention/expired-events-beside-newer-ones.md}). One thread prepares steps at a time.
  */
 final class EventCompaction {
     private final HistoryStore store;

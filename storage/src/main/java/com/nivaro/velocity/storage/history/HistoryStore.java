@@ -40,7 +40,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The records of one partition ({@code journal/history-store.md}). It returns the newest value that was put for a key.
+ * The records of one partition ({@code journal/design/history-store.md}). It returns the newest value that was put for a key.
  *
  * <p>Lookups are thread-safe and wait for no update. The caller serializes updates, and calls {@link #discardPrepared}
  * after one has failed. An update writes and syncs files, has its next state committed, and only then publishes it.

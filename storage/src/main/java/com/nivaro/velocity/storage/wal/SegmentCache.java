@@ -9,7 +9,7 @@ import java.util.LinkedHashMap;
 
 /**
  * The most recently read blocks of sealed segments. Partitions are interleaved in the log, so it saves reading a segment
- * once for each. The page cache would too, but its read-ahead delays log writes ({@code journal/background-io.md}). Not
+ * once for each. The page cache would too, but its read-ahead delays log writes ({@code journal/design/background-io.md}). Not
  * thread-safe.
  */
 final class SegmentCache {

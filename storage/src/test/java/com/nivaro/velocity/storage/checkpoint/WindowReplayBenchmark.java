@@ -27,7 +27,7 @@ import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Measures how long a start takes to restore full windows of cards and merchants. The command is in {@code
- * journal/restart.md}.
+ * journal/design/restart.md}.
  *
  * <p>{@code write DIRECTORY EVENTS_PER_WINDOW WINDOW_COUNT} writes one of 12 partitions. {@code restore THREAD_COUNT
  * DIRECTORY...} restores one copy of it from each directory.

@@ -5,7 +5,7 @@ import com.nivaro.velocity.testkit.os.CpuSet;
 import java.util.stream.Stream;
 
 /**
- * How the CPUs beside a cluster's nodes are divided. Measurements: {@code journal/load-generator.md}.
+ * How the CPUs beside a cluster's nodes are divided. Measurements: {@code journal/design/load-generator.md}.
  *
  * @param senders one for each sender and the I/O threads of its clients; {@link CpuSet#UNPINNED} if there are too few
  * @param otherThreads for the rest of the generator's process, such as its collector and compiler

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Finds, copies and edits the files of a data directory, whose layout is given in {@code docs/storage.md}. */
+/** Finds, copies and edits the files of a data directory, whose layout is given in {@code docs/internals/storage.md}. */
 final class DataFiles {
     private static final Pattern IMMUTABLE_FILE =
             Pattern.compile("state/partition-\\d+/store-\\d+/(window|index)-[\\w-]+");

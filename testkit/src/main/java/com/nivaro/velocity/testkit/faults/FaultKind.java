@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Locale;
 
-/** The faults of the suite. {@code docs/testing.md} describes each. */
+/** The faults of the suite. {@code docs/internals/testing.md} describes each. */
 public enum FaultKind {
     KILL,
     RESTART,

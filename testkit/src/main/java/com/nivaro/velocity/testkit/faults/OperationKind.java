@@ -3,7 +3,7 @@ package com.nivaro.velocity.testkit.faults;
 import java.util.Arrays;
 import java.util.Locale;
 
-/** The operations that overlap with the faults. {@code docs/testing.md} describes each. */
+/** The operations that overlap with the faults. {@code docs/internals/testing.md} describes each. */
 public enum OperationKind {
     SCHEMA_APPLY(Group.SCHEMA),
     SCHEMA_BACKFILL(Group.SCHEMA),

@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Damages the write-ahead log of a killed node. The format is given in {@code docs/write-ahead-log.md}. */
+/** Damages the write-ahead log of a killed node. The format is given in {@code docs/internals/write-ahead-log.md}. */
 final class WalFaults {
     private static final int BLOCK_BYTES = 4096;
     private static final int HEADER_BYTES = 40;

@@ -1,6 +1,6 @@
 package com.nivaro.velocity.testkit.history;
 
-/** The ways in which a history can contradict the guarantees; {@code docs/load-generator.md} describes each. */
+/** The ways in which a history can contradict the guarantees; {@code docs/internals/load-generator.md} describes each. */
 public enum ViolationKind {
     WRONG_AGGREGATES,
     WRONG_ADDED_AGGREGATE,

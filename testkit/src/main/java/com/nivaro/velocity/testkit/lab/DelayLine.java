@@ -12,7 +12,7 @@ import java.time.Duration;
 
 /**
  * Reads the packets that leave one zone from its TUN device, and writes each to its destination's device after the
- * delay. Confined to one thread; allocates nothing per packet. Measurements: journal/zone-lab.md.
+ * delay. Confined to one thread; allocates nothing per packet. Measurements: journal/design/zone-lab.md.
  */
 final class DelayLine {
     private static final int QUEUE_BYTES = 16 << 20;

@@ -16,7 +16,7 @@ public final class IdlePoller implements AutoCloseable {
 
     /**
      * Also moves this process off its last CPU, where Linux handles the interrupts of a disk with one queue. Measurements:
-     * {@code journal/zone-lab.md}.
+     * {@code journal/design/zone-lab.md}.
      */
     public IdlePoller() {
         CpuSet cpus = CpuSet.getAllowedCpus();

@@ -8,7 +8,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The result of a run; {@code docs/load-generator.md} defines each member. Figures cover the measured interval, and
+ * The result of a run; {@code docs/internals/load-generator.md} defines each member. Figures cover the measured interval, and
  * verification covers the whole run.
  *
  * @param violations the first few of each kind

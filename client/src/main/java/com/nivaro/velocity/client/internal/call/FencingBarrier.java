@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 
 /**
  * Commits a fence in every partition. A decision then either precedes it in the log, or has its binding checked after
- * the loss. Thread-safe. See {@code journal/decisions-across-a-data-loss.md}.
+ * the loss. Thread-safe. See {@code journal/bugs/idempotency/decisions-across-a-data-loss.md}.
  */
 public final class FencingBarrier implements LossBarrier {
     private record Fence(int partition, int bindingPartition, long timeline) {}

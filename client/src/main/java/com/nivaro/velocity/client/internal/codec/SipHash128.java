@@ -5,7 +5,7 @@ import java.util.UUID;
 
 /**
  * SipHash-2-4 with a 128-bit result. The JDK has none, and its MACs cost several times as much for a short input
- * ({@code journal/security.md}). An instance is the state of one computation, which escape analysis keeps in registers.
+ * ({@code journal/design/security.md}). An instance is the state of one computation, which escape analysis keeps in registers.
  */
 final class SipHash128 {
     private long v0;

@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
  * Limits how many requests with a short timeout are in flight to one partition, from when one of them has timed out.
  * Without it, the callers' retries keep the partition's queue longer than the timeout after a stall has ended, and no
  * request succeeds. Like a congestion window, the limit halves at a timeout and rises with each answer. Confined to the
- * I/O thread. Measurements: {@code journal/client.md}.
+ * I/O thread. Measurements: {@code journal/design/client.md}.
  */
 final class ConcurrencyLimit {
     /** A node refuses requests with {@code OVERLOADED} before its queue outlasts a longer timeout. */

@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The share of a partition's writes that go through this zone's replica. After a failure it rises from none to all, the
- * more slowly the longer the failures have lasted. Measurements: {@code journal/warm-up.md}.
+ * more slowly the longer the failures have lasted. Measurements: {@code journal/design/warm-up.md}.
  */
 final class ForwardingRamp {
     private static final long MIN_DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);

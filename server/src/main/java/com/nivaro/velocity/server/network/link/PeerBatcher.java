@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 /**
  * Batches one shard's frames to the nodes that share no partition with this node. Those frames are deltas and source
  * proofs, which no write waits for, and every shard has some for every node. So one shard sends the frames of all shards
- * to a given node, and it limits its rate of such writes. Measurements: {@code journal/scale-out.md}.
+ * to a given node, and it limits its rate of such writes. Measurements: {@code journal/measurements/scale-out.md}.
  */
 public final class PeerBatcher {
     private static final long NANOS_PER_WRITE = TimeUnit.MICROSECONDS.toNanos(400);

@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Judges the silence of one peer node on all of its connections. The timeout follows the longest recent silence, so it
  * is short for a peer with low jitter, and on a busy machine it exceeds the election timeout and has no effect.
- * Measurements: {@code journal/failover.md}.
+ * Measurements: {@code journal/design/failover.md}.
  */
 public final class FailureDetector {
     private static final long BASE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The connecting nodes of this incarnation whose id or address the map does not list, so that it may be outdated.
  * A peer's HELLO ends with its address and a tag, which only a holder of the cluster secret can compute. Such a holder
- * can also add nodes. See {@code journal/outdated-map-without-a-new-node.md}. Thread-safe.
+ * can also add nodes. See {@code journal/bugs/data-loss/outdated-map-without-a-new-node.md}. Thread-safe.
  */
 public final class UnlistedPeers {
     /** A refused peer tries again every second, so it has connected by then if the map has come to list it. */

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class FilterCache {
     private static final Logger LOGGER = LoggerFactory.getLogger(FilterCache.class);
-    /** Below this budget, the reads that a base run saves outweigh its merges ({@code journal/history-index.md}). */
+    /** Below this budget, the reads that a base run saves outweigh its merges ({@code journal/design/history-index.md}). */
     private static final int MIN_AMPLE_BITS_PER_KEY = 9;
 
     final ProbeShare probeShare = new ProbeShare();

@@ -8,7 +8,7 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the next merge step from the state alone. {@code docs/history-index.md} gives the rules.
+ * Chooses the next merge step from the state alone. {@code docs/internals/history-index.md} gives the rules.
  *
  * @param sliceEntryCount the size of a step
  */

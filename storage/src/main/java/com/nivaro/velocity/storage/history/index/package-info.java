@@ -1,4 +1,4 @@
-/** Maps record keys to the addresses of the blocks that may hold them. See {@code docs/history-index.md}. */
+/** Maps record keys to the addresses of the blocks that may hold them. See {@code docs/internals/history-index.md}. */
 @NullMarked
 package com.nivaro.velocity.storage.history.index;
 

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 
 /**
  * Measures the space and the thread CPU time of one of 18 partitions at peak. Appends are timed for the second half of the
- * events. The command is in {@code journal/history-segments.md}.
+ * events. The command is in {@code journal/design/history-segments.md}.
  *
  * <p>Arguments: an empty directory and a file of records. To generate that file, add the number of checkpoints of 250,000 events, {@code peak} or {@code guarded}, a {@link
  * PaymentTraffic.IdFormat}, and the share of new cards.

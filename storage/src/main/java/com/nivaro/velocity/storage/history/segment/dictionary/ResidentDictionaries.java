@@ -29,7 +29,7 @@ public final class ResidentDictionaries implements AutoCloseable {
 
     /**
      * Strings of fields get the memory beyond this, and at least their minimum share. An entry saves a hashed key more bytes
-     * than a string, and keys that do not fit end the dictionary ({@code journal/history-segments.md}).
+     * than a string, and keys that do not fit end the dictionary ({@code journal/design/history-segments.md}).
      */
     private static final long RESERVED_KEY_BYTES = 128L << 20;
 

@@ -1,6 +1,6 @@
 package com.nivaro.velocity.storage.history.segment.dictionary;
 
-/** The {@code var} that starts a {@code text} of {@code docs/protocol.md}: its length, times 4, plus its kind. */
+/** The {@code var} that starts a {@code text} of {@code docs/internals/protocol.md}: its length, times 4, plus its kind. */
 public final class TextHeader {
     public static final int KIND_BITS = 2;
     public static final int KIND_MASK = 3;

@@ -2,7 +2,7 @@ package com.nivaro.velocity.storage.history.segment.row;
 
 import com.nivaro.velocity.storage.history.segment.column.ColumnType;
 
-/** The ids of the columns of a row, which are stored. {@code docs/history-format.md} describes them. */
+/** The ids of the columns of a row, which are stored. {@code docs/internals/history-format.md} describes them. */
 final class ColumnIds {
     /** The {@code var} that starts the key: the stream times 16, plus the kind. */
     static final int KEY_HEADER = 0;
