@@ -3,6 +3,7 @@ package com.nivaro.velocity.engine;
 import com.nivaro.velocity.engine.context.PeerMessageType;
 import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.upgrade.FeatureGate;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.raft.context.RaftHost;
 
@@ -44,6 +45,11 @@ abstract class ShardRaftHost implements RaftHost {
     @Override
     public boolean isGenerationExchangeEnabled() {
         return context.host().getFeatureGate().isLevelActive(FeatureRange.SECOND_LEVEL);
+    }
+
+    @Override
+    public FeatureGate getFeatureGate() {
+        return context.host().getFeatureGate();
     }
 
     @Override

@@ -4,7 +4,6 @@ import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.simulator.cluster.ClusterSettings;
 import com.nivaro.velocity.simulator.cluster.Network;
 import com.nivaro.velocity.simulator.cluster.SimulatedCluster;
@@ -51,11 +50,7 @@ final class Scenario implements AutoCloseable {
     }
 
     static Scenario startAtFeatureLevel(int featureLevel) {
-        return new Scenario(cluster -> {
-            if (featureLevel == FeatureRange.FIRST_LEVEL) {
-                cluster.getFeatureActivation().disableActivation();
-            }
-        });
+        return new Scenario(cluster -> cluster.getFeatureActivation().holdAtLevel(featureLevel));
     }
 
     /** Returns a key of {@code partition}, whose preferred owner is node {@code partition + 1}. */

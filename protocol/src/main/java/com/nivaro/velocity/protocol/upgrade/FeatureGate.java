@@ -13,4 +13,8 @@ public interface FeatureGate {
 
     /** Returns whether every node reads {@code level}, and none can be rolled back below it. Once true, it stays true. */
     boolean isLevelActive(int level);
+
+    default boolean isActive(Feature feature) {
+        return isLevelActive(feature.getLevel());
+    }
 }

@@ -10,7 +10,7 @@ import com.nivaro.velocity.protocol.codec.MalformedDataException;
  * @param activeLevel the level whose messages, commands and files may be written
  * @param requiredLevel a node that has stored it starts no build without support for it
  */
-public record FeatureLevels(int activeLevel, int requiredLevel) {
+public record FeatureLevels(int activeLevel, int requiredLevel) implements FeatureGate {
     public static final FeatureLevels FIRST = createFinalized(FeatureRange.FIRST_LEVEL);
 
     /** The name of a node's counter. */
@@ -29,6 +29,11 @@ public record FeatureLevels(int activeLevel, int requiredLevel) {
 
     public static FeatureLevels read(ByteReader reader) {
         return new FeatureLevels(reader.readVarInt(), reader.readVarInt());
+    }
+
+    @Override
+    public boolean isLevelActive(int level) {
+        return level <= activeLevel;
     }
 
     public void write(ByteWriter writer) {

@@ -11,8 +11,11 @@ public record FeatureRange(int minLevel, int maxLevel) {
     /** The messages, commands and files that release 0.3.0 added, which 0.2.0 cannot read. */
     public static final int SECOND_LEVEL = 2;
 
+    /** The level of release 0.4.0, whose behaviours {@link Feature} names. */
+    public static final int THIRD_LEVEL = 3;
+
     /** A release that adds a peer message, a log command or a file format raises {@code maxLevel} by one. */
-    public static final FeatureRange CURRENT_BUILD = new FeatureRange(FIRST_LEVEL, SECOND_LEVEL);
+    public static final FeatureRange CURRENT_BUILD = new FeatureRange(FIRST_LEVEL, THIRD_LEVEL);
 
     /** The names of a node's counters. */
     public static final String MIN_LEVEL_COUNTER = "min_feature_level";

@@ -1,6 +1,8 @@
 package com.nivaro.velocity.raft.context;
 
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.upgrade.FeatureGate;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import org.jspecify.annotations.Nullable;
 
 /** The effects of a {@code RaftReplica}. Every call is on the replica's thread, and none may block. */
@@ -96,4 +98,9 @@ public interface RaftHost {
 
     /** Reports that a peer may soon copy a checkpoint from this replica, and needs one of everything applied so far. */
     default void onCheckpointNeeded() {}
+
+    /** Tells the replica which features it may use in messages and records. */
+    default FeatureGate getFeatureGate() {
+        return FeatureRange.CURRENT_BUILD::supportsLevel;
+    }
 }

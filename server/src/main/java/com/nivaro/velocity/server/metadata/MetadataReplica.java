@@ -132,6 +132,11 @@ final class MetadataReplica implements RaftHost {
     }
 
     @Override
+    public FeatureGate getFeatureGate() {
+        return featureGate;
+    }
+
+    @Override
     public void applyEntry(long index, long epoch, byte[] payload, int offset) {
         MetadataState state = MetadataState.read(new ByteReader(payload, offset, payload.length - offset));
         stateConsumer.accept(state);

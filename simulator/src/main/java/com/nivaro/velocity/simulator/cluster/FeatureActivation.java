@@ -13,6 +13,8 @@ public final class FeatureActivation {
     private final SimulatedCluster cluster;
     private final Map<Integer, Long> activationNanosByNodeId = new HashMap<>();
 
+    private int initialLevel = FeatureRange.FIRST_LEVEL;
+
     FeatureActivation(SimulatedCluster cluster) {
         this.cluster = cluster;
     }
@@ -32,6 +34,12 @@ public final class FeatureActivation {
         cluster.getNodes().forEach(node -> activationNanosByNodeId.put(node.getId(), Long.MAX_VALUE));
     }
 
+    /** Keeps every node at {@code level}, as in a cluster whose upgrade is not finalized. */
+    public void holdAtLevel(int level) {
+        initialLevel = level;
+        disableActivation();
+    }
+
     public void activateSecondLevel() {
         activationNanosByNodeId.clear();
     }
@@ -42,7 +50,7 @@ public final class FeatureActivation {
     }
 
     FeatureGate createGate(int nodeId) {
-        return level -> level <= FeatureRange.FIRST_LEVEL
+        return level -> level <= initialLevel
                 || (FeatureRange.CURRENT_BUILD.supportsLevel(level)
                         && cluster.getScheduler().getNowNanos() >= activationNanosByNodeId.getOrDefault(nodeId, 0L));
     }

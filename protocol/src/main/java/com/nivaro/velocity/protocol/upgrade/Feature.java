@@ -1,0 +1,22 @@
+package com.nivaro.velocity.protocol.upgrade;
+
+/**
+ * A behaviour that writes messages, commands or files which the previous release cannot read. A writer asks
+ * {@link FeatureGate#isActive}, and a reader accepts both forms. No constant is stored or sent, so the order is free.
+ */
+public enum Feature {
+    /** The cluster metadata and the metadata of checkpoints end with tagged sections. */
+    TAGGED_SECTIONS(3),
+    ;
+
+    private final int level;
+
+    Feature(int level) {
+        this.level = level;
+    }
+
+    /** Returns the feature level that activates this feature. */
+    public int getLevel() {
+        return level;
+    }
+}
