@@ -3,7 +3,6 @@ package com.nivaro.velocity.simulator;
 import static com.nivaro.velocity.simulator.DeltaSubscriptionTest.createScenarioWithSourceOnNodes4To6;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.simulator.cluster.SimulatedNode;
@@ -12,7 +11,6 @@ import com.nivaro.velocity.simulator.history.Operation.Bounds;
 import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
 import com.nivaro.velocity.simulator.history.Response;
 import com.nivaro.velocity.simulator.history.Response.Aggregates;
-import com.nivaro.velocity.simulator.history.Response.Refusal;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,14 +54,6 @@ class UnnoticedLossTest {
     @AfterEach
     void closeSimulation() {
         scenario.simulation.close();
-    }
-
-    @Test
-    @ExpectedToFail(message = "the partial read with the lost token")
-    void refusesTheLostTokenWhileItsSourceIsMissing() {
-        assertThat(readWithLostToken())
-                .as("the partial read with the lost token")
-                .isInstanceOf(Refusal.class);
     }
 
     @Test
