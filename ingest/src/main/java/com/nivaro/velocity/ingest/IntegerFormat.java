@@ -18,7 +18,18 @@ public record IntegerFormat(Map<String, Integer> decimalsByName, char decimalSep
 
     private static final int MAX_DECIMALS = 18;
     private static final Pattern FORMATTED_NUMBER = Pattern.compile("[0-9][.,'’\\h][0-9]");
-    private static final Pattern CURRENCY_SYMBOL = Pattern.compile("(?<=^|^[-+(])\\p{Sc}\\h?|\\h?\\p{Sc}(?=\\)?$)");
+
+    /** From the first digit, or the separator before it, to the last digit. */
+    private static final Pattern NUMBER = Pattern.compile("[.,]?[0-9](.*[0-9])?");
+
+    private static final Pattern CURRENCY_SYMBOL = Pattern.compile("(US|CA|AU|NZ|HK|SG|MX|NT|[ACRS])\\$|\\p{Sc}");
+    private static final Pattern SPACE = Pattern.compile("\\h");
+
+    /** By the text around the number, which 0 replaces. Accountants write a negative amount in parentheses. */
+    private static final Map<String, Integer> SIGNS = Map.of("0", 1, "+0", 1, "0+", 1, "-0", -1, "0-", -1, "(0)", -1);
+
+    /** Three digits after the separator, as in 1.200, are more probably thousands. */
+    private static final Pattern PROBABLE_THOUSANDS = Pattern.compile("[1-9][0-9]{0,2}[.,][0-9]{3}");
 
     /** The cent, its full-width form, the mill and the pfennig. */
     private static final Pattern MINOR_UNIT_SYMBOL = Pattern.compile("[¢￠₥₰]");
@@ -64,29 +75,44 @@ public record IntegerFormat(Map<String, Integer> decimalsByName, char decimalSep
             throw createInputError(name
                     + " has the symbol of a minor unit, but --decimals reads major units; write 0.50 for 50 cents");
         }
-        String number = CURRENCY_SYMBOL.matcher(text).replaceFirst("").replace('−', '-');
-        // Accountants write a negative amount in parentheses.
-        if (number.startsWith("(") && number.endsWith(")")) {
-            number = "-" + number.substring(1, number.length() - 1);
+        Matcher number = NUMBER.matcher(text);
+        if (!number.find()) {
+            throw createInputError(name + " has no digit; if it means an absent value, list it in --null-values");
         }
-        Matcher amount = (decimalSeparator == '.' ? POINT_AMOUNT : COMMA_AMOUNT).matcher(number);
+        int sign = parseSign(name, text.substring(0, number.start()) + "0" + text.substring(number.end()));
+        Matcher amount = (decimalSeparator == '.' ? POINT_AMOUNT : COMMA_AMOUNT).matcher(number.group());
         if (!amount.matches()) {
             throw createInputError("%s is not an amount with the decimal separator '%s'; check --decimal-separator"
                     .formatted(name, decimalSeparator));
         }
         String fraction = amount.group("fraction") == null ? "" : amount.group("fraction");
-        BigDecimal value = new BigDecimal(amount.group("whole").replaceAll("[^-0-9]", "") + "." + fraction);
-        // Three digits after the separator, as in 1.200, are more probably thousands.
-        if (value.stripTrailingZeros().scale() > decimals || (fraction.length() == 3 && decimals < 3)) {
+        BigDecimal value = new BigDecimal(amount.group("whole").replaceAll("[^0-9]", "") + "." + fraction);
+        if (value.stripTrailingZeros().scale() > decimals
+                || (fraction.length() == 3
+                        && decimals < 3
+                        && PROBABLE_THOUSANDS.matcher(amount.group()).matches())) {
             throw createInputError("%s has more than %s decimal places; check --decimals and --decimal-separator"
                     .formatted(name, decimals));
         }
-        return value.movePointRight(decimals).longValueExact();
+        return (sign < 0 ? value.negate() : value).movePointRight(decimals).longValueExact();
+    }
+
+    /** {@code affixes} is an amount whose number is replaced by 0. */
+    private static int parseSign(String name, String affixes) {
+        Integer sign = SIGNS.get(SPACE.matcher(CURRENCY_SYMBOL.matcher(affixes).replaceFirst(""))
+                .replaceAll("")
+                .replace('−', '-'));
+        if (sign == null) {
+            throw createInputError(name
+                    + " has other text beside its number than one sign or a pair of parentheses, and one currency symbol;"
+                    + " remove any currency code or unit, and write a debit or credit marker as a sign");
+        }
+        return sign;
     }
 
     private static Pattern compileAmount(String decimalSeparator, String groupSeparator) {
         return Pattern.compile(
-                "(?<whole>[-+]?([0-9]{0,30}|[1-9][0-9]{0,2}(G[0-9]{2,3}){0,9}G[0-9]{3}))(D(?<fraction>[0-9]{1,30}))?"
+                "(?<whole>[0-9]{0,30}|[1-9][0-9]{0,2}(G[0-9]{2,3}){0,9}G[0-9]{3})(D(?<fraction>[0-9]{1,30}))?"
                         .replace("G", "[" + groupSeparator + "'’\\h]")
                         .replace("D", decimalSeparator));
     }

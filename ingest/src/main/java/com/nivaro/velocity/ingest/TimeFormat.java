@@ -1,5 +1,8 @@
 package com.nivaro.velocity.ingest;
 
+import java.util.Objects;
+import java.time.ZonedDateTime;
+import java.time.LocalTime;
 import static com.nivaro.velocity.ingest.EventFormat.createInputError;
 
 import com.nivaro.velocity.protocol.input.PlausibleTimes;
@@ -70,7 +73,7 @@ public record TimeFormat(
         for (TimePattern pattern : patterns) {
             TimePattern.ParsedTime parsed = pattern.parseTime(text);
             if (parsed != null) {
-                long candidate = convertParsedTime(label, text, parsed);
+                long candidate = convertParsedTime(label, parsed);
                 if (millis != null && millis != candidate) {
                     throw createInputError(label + " has different meanings under two values of --time-format");
                 }
@@ -91,21 +94,22 @@ public record TimeFormat(
     }
 
     /** A pattern accepts years of up to nine digits. */
-    private long convertParsedTime(String label, String text, TimePattern.ParsedTime parsed) {
+    private long convertParsedTime(String label, TimePattern.ParsedTime parsed) {
         try {
-            return convertLocalTime(label, parsed.localTime(), findZone(label, text, parsed));
+            return convertLocalTime(label, parsed.date(), parsed.time(), findZone(label, parsed));
         } catch (ArithmeticException | DateTimeException _) {
             throw createInputError(label + " is outside the range of 64-bit epoch milliseconds");
         }
     }
 
-    private @Nullable ZoneId findZone(String label, String text, TimePattern.ParsedTime parsed) {
+    private @Nullable ZoneId findZone(String label, TimePattern.ParsedTime parsed) {
         ZoneId parsedZone = parsed.zone();
-        ZoneNames names = parsed.zoneNames();
-        if (parsedZone == null || names == null) {
+        TimePattern.ZoneName name = parsed.zoneName();
+        if (parsedZone == null || name == null) {
             return parsedZone == null ? zone : parsedZone;
         }
-        ZoneId namedZone = names.resolveZone(text, parsed.localTime(), parsedZone, zone);
+        LocalDateTime localTime = parsed.date().atTime(Objects.requireNonNullElse(parsed.time(), LocalTime.MIDNIGHT));
+        ZoneId namedZone = name.kind().resolveZone(name.text(), localTime, parsedZone, zone);
         if (namedZone == null) {
             throw createInputError(
                     label
@@ -142,7 +146,7 @@ public record TimeFormat(
     private long parseIsoTime(String label, String text) {
         LocalDate date = LocalDate.of(parseDigits(text, 0, 4), parsePair(text, 4, "-"), parsePair(text, 7, "-"));
         if (text.length() == DATE_LENGTH) {
-            return convertLocalTime(label, date.atStartOfDay(), zone);
+            return convertLocalTime(label, date, null, zone);
         }
         int index = MINUTES_LENGTH;
         int second = 0;
@@ -162,7 +166,7 @@ public record TimeFormat(
                 parsePair(text, DATE_LENGTH, "Tt "), parsePair(text, DATE_LENGTH + 3, ":"), second, millis * 1_000_000);
         String offset = text.substring(index).strip();
         if (offset.isEmpty()) {
-            return convertLocalTime(label, localTime, zone);
+            return convertLocalTime(label, date, localTime.toLocalTime(), zone);
         }
         boolean isUtc = offset.equalsIgnoreCase("Z") || offset.equalsIgnoreCase("UTC");
         return localTime
@@ -194,10 +198,19 @@ public record TimeFormat(
         return index < text.length() && text.charAt(index) >= '0' && text.charAt(index) <= '9';
     }
 
-    private static long convertLocalTime(String label, LocalDateTime localTime, @Nullable ZoneId zone) {
+    /** Without a {@code time}, returns the first instant of {@code date}, which a clock change can move from midnight. */
+    private static long convertLocalTime(String label, LocalDate date, @Nullable LocalTime time, @Nullable ZoneId zone) {
         if (zone == null) {
             throw createInputError(label + " has no UTC offset; add one, or set --time-zone");
         }
+        if (time == null) {
+            ZonedDateTime start = date.atStartOfDay(zone);
+            if (!start.toLocalDate().equals(date)) {
+                throw createInputError("%s is a date that a clock change skips in %s".formatted(label, zone));
+            }
+            return start.toInstant().toEpochMilli();
+        }
+        LocalDateTime localTime = date.atTime(time);
         List<ZoneOffset> offsets = zone.getRules().getValidOffsets(localTime);
         if (offsets.size() != 1) {
             throw createInputError(

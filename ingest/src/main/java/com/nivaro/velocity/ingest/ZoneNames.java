@@ -1,14 +1,18 @@
 package com.nivaro.velocity.ingest;
 
+import java.util.TimeZone;
+import java.text.DateFormatSymbols;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +35,8 @@ enum ZoneNames {
     private static final Set<String> UNIQUE_ABBREVIATIONS =
             Set.of("EST", "EDT", "MST", "MDT", "PDT", "CET", "CEST", "EET", "EEST", "JST");
 
+    private static final Map<String, Set<ZoneId>> ZONES_BY_NAME = indexZones();
+
     private final DateTimeFormatter shortFormat;
     private final DateTimeFormatter longFormat;
 
@@ -39,57 +45,57 @@ enum ZoneNames {
         longFormat = DateTimeFormatter.ofPattern(longPattern, Locale.US);
     }
 
-    /** Returns the kind of names that {@code pattern} reads, or null. */
-    static @Nullable ZoneNames findKind(String pattern) {
-        String letters = pattern.replaceAll("'[^']*'", "");
-        return letters.contains("z") ? SPECIFIC : letters.contains("v") ? GENERIC : null;
-    }
-
     /**
-     * Returns the zone or offset that {@code text} names at {@code localTime}, or null if that is uncertain.
+     * Returns the zone or offset that {@code name} has at {@code localTime}, or null if that is uncertain.
      *
      * @param parsedZone the formatter's choice
      * @param defaultZone the value of {@code --time-zone}
      */
     @Nullable
-    ZoneId resolveZone(String text, LocalDateTime localTime, ZoneId parsedZone, @Nullable ZoneId defaultZone) {
+    ZoneId resolveZone(String name, LocalDateTime localTime, ZoneId parsedZone, @Nullable ZoneId defaultZone) {
         String id = parsedZone.getId();
-        if (FIXED_ID.matcher(id).matches() || (id.contains("/") && containsName(text, id))) {
+        if (FIXED_ID.matcher(id).matches() || (id.contains("/") && id.equalsIgnoreCase(name))) {
             return parsedZone;
         }
-        if (UTC_NAMES.stream().anyMatch(name -> containsName(text, name))) {
+        if (UTC_NAMES.stream().anyMatch(name::equalsIgnoreCase)) {
             return ZoneOffset.UTC;
         }
-        ZoneOffset offset =
-                defaultZone == null ? null : findOffset(localTime, defaultZone, name -> containsName(text, name));
-        return offset != null
-                ? offset
-                : findOffset(
-                        localTime,
-                        parsedZone,
-                        name -> (name.contains(" ") || UNIQUE_ABBREVIATIONS.contains(name))
-                                && containsName(text, name));
+        ZoneOffset offset = defaultZone == null ? null : findOffset(name, localTime, Set.of(defaultZone));
+        if (offset != null || !(name.contains(" ") || UNIQUE_ABBREVIATIONS.contains(name.toUpperCase(Locale.ROOT)))) {
+            return offset;
+        }
+        offset = findOffset(name, localTime, Set.of(parsedZone));
+        // Windows writes the name of standard time in summer too, so another region's use of it proves nothing.
+        String standardName = TimeZone.getTimeZone(parsedZone).getDisplayName(false, TimeZone.LONG, Locale.US);
+        if (offset != null || !name.contains(" ") || name.equalsIgnoreCase(standardName)) {
+            return offset;
+        }
+        // The formatter's choice can lack the name: it takes Africa/Abidjan for British Summer Time.
+        return findOffset(name, localTime, ZONES_BY_NAME.getOrDefault(name, Set.of()));
     }
 
-    /** Returns the one offset of {@code zone} at {@code localTime} that has a matching name, or null. */
-    private @Nullable ZoneOffset findOffset(LocalDateTime localTime, ZoneId zone, Predicate<String> isMatch) {
-        List<ZoneOffset> offsets = zone.getRules().getValidOffsets(localTime).stream()
-                .filter(offset -> Stream.of(shortFormat, longFormat)
-                        .map(format -> format.format(ZonedDateTime.ofStrict(localTime, offset, zone)))
-                        .anyMatch(isMatch))
+    /** Returns the one offset that {@code zones} call {@code name} at {@code localTime}, or null. */
+    private @Nullable ZoneOffset findOffset(String name, LocalDateTime localTime, Set<ZoneId> zones) {
+        List<ZoneOffset> offsets = zones.stream()
+                .flatMap(zone -> zone.getRules().getValidOffsets(localTime).stream()
+                        .map(offset -> ZonedDateTime.ofStrict(localTime, offset, zone)))
+                .filter(time -> Stream.of(shortFormat, longFormat)
+                        .anyMatch(format -> format.format(time).equalsIgnoreCase(name)))
+                .map(ZonedDateTime::getOffset)
+                .distinct()
                 .toList();
         return offsets.size() == 1 ? offsets.getFirst() : null;
     }
 
-    private static boolean containsName(String text, String name) {
-        for (int index = 0; index + name.length() <= text.length(); index++) {
-            int endIndex = index + name.length();
-            if (text.regionMatches(true, index, name, 0, name.length())
-                    && (index == 0 || !Character.isLetter(text.charAt(index - 1)))
-                    && (endIndex == text.length() || !Character.isLetter(text.charAt(endIndex)))) {
-                return true;
+    private static Map<String, Set<ZoneId>> indexZones() {
+        Set<String> ids = ZoneId.getAvailableZoneIds();
+        Map<String, Set<ZoneId>> zonesByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        // Each row has an id, followed by that zone's names.
+        for (String[] row : DateFormatSymbols.getInstance(Locale.US).getZoneStrings()) {
+            for (int index = 1; index < row.length && ids.contains(row[0]); index++) {
+                zonesByName.computeIfAbsent(row[index], _ -> new HashSet<>()).add(ZoneId.of(row[0]));
             }
         }
-        return false;
+        return zonesByName;
     }
 }

@@ -1,5 +1,10 @@
 package com.nivaro.velocity.ingest;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.Locale;
+import java.util.ArrayList;
+import java.time.format.DateTimeFormatter;
+import java.time.ZonedDateTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -69,7 +74,9 @@ final class TimeFormatTest {
         "2026-11-02 09:30:00 PM,, UTC, ISO 8601",
         "2026-02-30T09:30:00Z,,, ISO 8601",
         "2026-11-02T09:30:00,,, --time-zone",
-        "2026-10-25T02:30:00,, Europe/Paris, clock change"
+        "2026-10-25T02:30:00,, Europe/Paris, clock change",
+        "2026-09-06T00:00,, America/Santiago, clock change",
+        "2011-12-30,, Pacific/Apia, clock change"
     })
     void refusesAnAmbiguousTime(String text, EpochUnit unit, ZoneId zone, String expectedMessage) {
         assertThatThrownBy(() -> new TimeFormat(unit, zone, List.of()).parseMillis("time", text))
@@ -124,6 +131,62 @@ final class TimeFormatTest {
         assertThatThrownBy(() -> parseNamedTime(text, zone))
                 .isInstanceOf(VelocityException.class)
                 .hasMessageContaining("time is outside the range");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            quoteCharacter = '"',
+            value = {
+        "zzzz, 2026-07-15, Australian Eastern Standard Time, America/New_York, +10:00",
+        "vvvv, 2026-07-15, Australian Central Time, America/Chicago, +09:30",
+        "zzzz, 2026-01-15, Mexican Pacific Standard Time, America/Los_Angeles, -07:00",
+        "zzzz, 2026-07-15, British Summer Time, , +01:00",
+        "zzzz, 2026-07-15, irish standard time, , +01:00",
+        "zzzz, 2026-07-15, Myanmar Time, , +06:30",
+        "[zzzz][z], 2026-07-15, EDT, , -04:00",
+        "'not UTC zone' z, 2026-07-15, not UTC zone EDT, , -04:00"
+    })
+    void readsOnlyTheWholeZoneNameThatThePatternHasConsumed(
+            String zonePattern, String date, String name, ZoneId zone, String expectedOffset) {
+        TimeFormat format = new TimeFormat(null, zone, List.of(new TimePattern("yyyy-MM-dd HH:mm " + zonePattern)));
+        assertThat(format.parseMillis("time", date + " 10:00 " + name))
+                .isEqualTo(OffsetDateTime.parse(date + "T10:00" + expectedOffset)
+                        .toInstant()
+                        .toEpochMilli());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"America/New_York", "America/Chicago", "America/Los_Angeles", "Europe/Paris"})
+    void readsTheFullNameOfEveryRegionInEachSeason(ZoneId defaultZone) {
+        String pattern = "yyyy-MM-dd HH:mm zzzz";
+        TimeFormat format = new TimeFormat(null, defaultZone, List.of(new TimePattern(pattern)));
+        List<String> rejectedTexts = new ArrayList<>();
+        for (String id : ZoneId.getAvailableZoneIds()) {
+            for (int month : new int[] {1, 7}) {
+                ZonedDateTime time = ZonedDateTime.of(2026, month, 15, 10, 0, 0, 0, ZoneId.of(id));
+                String text = DateTimeFormatter.ofPattern(pattern, Locale.US).format(time);
+                try {
+                    assertThat(format.parseMillis("time", text))
+                            .as("%s of %s", text, id)
+                            .isEqualTo(time.toInstant().toEpochMilli());
+                } catch (VelocityException _) {
+                    rejectedTexts.add(text);
+                }
+            }
+        }
+        // Windows writes the name of standard time in summer too, so that name is ambiguous then.
+        assertThat(rejectedTexts).allMatch(text -> text.endsWith("Standard Time"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2026-09-06, America/Santiago, 2026-09-06T04:00:00Z",
+        "2026-11-01, America/Havana, 2026-11-01T04:00:00Z",
+        "14/10/2001, America/Sao_Paulo, 2001-10-14T03:00:00Z"
+    })
+    void readsADateAsItsFirstInstantAlsoIfMidnightIsSkippedOrRepeated(String text, ZoneId zone, Instant expected) {
+        assertThat(new TimeFormat(null, zone, List.of(new TimePattern("dd/MM/yyyy"))).parseMillis("time", text))
+                .isEqualTo(expected.toEpochMilli());
     }
 
     private static long parseNamedTime(String text, ZoneId zone) {

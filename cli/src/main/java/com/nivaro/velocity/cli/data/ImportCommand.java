@@ -59,6 +59,9 @@ public final class ImportCommand extends ClientCommand {
     @Option(names = "--no-quotes", description = "Read a double quote in a cell as an ordinary character.")
     private boolean ignoresQuotes;
 
+    @Option(names = "--trailing-separator", description = "Each CSV row ends with a separator that the header lacks.")
+    private boolean hasTrailingSeparator;
+
     @Option(
             names = "--id-from",
             paramLabel = "FIELD",
@@ -91,6 +94,7 @@ public final class ImportCommand extends ClientCommand {
                     FieldArguments.splitArguments("--column", sourceNames),
                     ignoresUnknownColumns,
                     !ignoresQuotes,
+                    hasTrailingSeparator,
                     idColumnNames,
                     maxRowsPerSecond);
             FileImporter importer = new FileImporter(

@@ -55,6 +55,31 @@ record CsvHeader(char separator, long lineNumber, List<String> names) {
         return best;
     }
 
+    /** Returns this header without its trailing separators, if more rows of {@code prefix} lack them than have them. */
+    CsvHeader matchTrailingSeparators(String prefix, ImportOptions options) {
+        List<String> trimmedNames = removeTrailingEmptyCells(names);
+        if (trimmedNames.size() == names.size()) {
+            return this;
+        }
+        List<Integer> cellCounts = prefix.lines()
+                .skip(lineNumber)
+                .map(line -> splitLine(line, separator, options))
+                .filter(cells -> countValues(cells) > 0 && !cells.equals(names))
+                .map(List::size)
+                .toList();
+        return Collections.frequency(cellCounts, trimmedNames.size()) > Collections.frequency(cellCounts, names.size())
+                ? new CsvHeader(separator, lineNumber, trimmedNames)
+                : this;
+    }
+
+    static List<String> removeTrailingEmptyCells(List<String> cells) {
+        int cellCount = cells.size();
+        while (cellCount > 0 && cells.get(cellCount - 1).isEmpty()) {
+            cellCount--;
+        }
+        return cells.subList(0, cellCount);
+    }
+
     /**
      * Throws {@link IllegalArgumentException} if the lines of {@code prefix} above this header include rows, which would be
      * skipped as titles: one with the header's cells, or two consecutive ones with equally many.

@@ -81,15 +81,16 @@ final class CsvRowReader implements RowReader {
             while (records.hasNext()) {
                 readCells(records.next());
                 // Concatenated files repeat their header.
-                if (rowLength > 0 && !headers.isSameHeader(cells)) {
+                List<String> names = getHeaderCandidate();
+                if (rowLength > 0 && !headers.isSameHeader(names)) {
                     // No row can be misread below a last line, which may be a footer.
-                    if (headers.hasOtherHeader(cells)
-                            || (unknownHeaders.isHeader(cells, this::isValidRow) && records.hasNext())) {
+                    if (headers.hasOtherHeader(names)
+                            || (unknownHeaders.isHeader(names, this::isValidRow) && records.hasNext())) {
                         throw new IOException(
                                 "line %s has a header that differs from that on line %s; import each file by itself"
                                         .formatted(lineNumber, header.lineNumber()));
                     }
-                    unknownHeaders.addRow(cells);
+                    unknownHeaders.addRow(names);
                     return true;
                 }
             }
@@ -123,12 +124,7 @@ final class CsvRowReader implements RowReader {
 
     @Override
     public @Nullable String[] readRow() {
-        // A separator inside an unquoted value, or a missing one, shifts the later values to other columns.
-        if (cells.size() != header.names().size()) {
-            throw createInputError(
-                    "the row has %s cells, but the header has %s; a value that contains the separator needs quotes"
-                            .formatted(cells.size(), header.names().size()));
-        }
+        requireCellCount();
         for (int index : binding.unnamedCells()) {
             if (!cells.get(index).isEmpty()) {
                 throw createInputError(
@@ -156,6 +152,36 @@ final class CsvRowReader implements RowReader {
             }
         }
         return row;
+    }
+
+    /** A separator inside an unquoted value, or a missing one, shifts the later values to other columns. */
+    private void requireCellCount() {
+        int nameCount = header.names().size();
+        boolean hasTrailingSeparator = cells.size() == nameCount + 1 && cells.getLast().isEmpty();
+        if (options.hasTrailingSeparator() ? hasTrailingSeparator : cells.size() == nameCount) {
+            return;
+        }
+        String advice;
+        if (options.hasTrailingSeparator()) {
+            advice = "--trailing-separator expects one more, which is empty";
+        } else if (hasTrailingSeparator) {
+            advice = "if every row ends with a separator that the header lacks, set --trailing-separator;"
+                    + " a value that contains the separator needs quotes";
+        } else {
+            advice = cells.size() < nameCount
+                    ? "an absent value needs its separator, also at the end of the row"
+                    : "a value that contains the separator needs quotes";
+        }
+        throw createInputError(
+                "the row has %s cells, but the header has %s; %s".formatted(cells.size(), nameCount, advice));
+    }
+
+    /** Returns the cells without any empty ones beyond those of the header. */
+    private List<String> getHeaderCandidate() {
+        int nameCount = header.names().size();
+        return cells.size() > nameCount && CsvHeader.removeTrailingEmptyCells(cells).size() <= nameCount
+                ? cells.subList(0, nameCount)
+                : cells;
     }
 
     private boolean isValidRow() {

@@ -11,6 +11,7 @@ import java.util.Map;
  * @param encoding of a file without a byte-order mark
  * @param sourceNames the file's name for a column, by {@code id}, {@code time} or field name, where the two differ
  * @param hasQuotes whether a double quote can enclose a CSV cell
+ * @param hasTrailingSeparator whether each CSV row ends with a separator after the header's last name
  * @param idColumnNames the columns from which each id is derived; empty if the file has ids
  * @param maxRowsPerSecond 0 for no limit
  */
@@ -19,6 +20,7 @@ public record ImportOptions(
         Map<String, String> sourceNames,
         boolean ignoresUnknownColumns,
         boolean hasQuotes,
+        boolean hasTrailingSeparator,
         List<String> idColumnNames,
         long maxRowsPerSecond) {
     public ImportOptions {

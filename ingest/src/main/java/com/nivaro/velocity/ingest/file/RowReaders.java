@@ -109,7 +109,7 @@ final class RowReaders {
                             : "the first %s lines have no JSON object, and no CSV header with the columns %s; for other column names, set --column FIELD=NAME"
                                     .formatted(CsvHeader.MAX_LINE_NUMBER, format.getColumnNames()));
         }
-        return header;
+        return header == null ? null : header.matchTrailingSeparators(prefix, options);
     }
 
     /** Returns the name of a column whose expected source is in no line of {@code jsonLines}. */

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.ingest.EventFormat;
@@ -67,6 +66,7 @@ final class FileImporterTest implements FileImporter.Listener {
     private Map<String, String> sourceNames = Map.of();
     private List<String> idColumnNames = List.of();
     private boolean hasQuotes = true;
+    private boolean hasTrailingSeparator;
     private final List<SchemaDescriptor.Decision> decisions = new ArrayList<>();
     private @Nullable String decision;
     private Runnable appendCallback = () -> {};
@@ -310,21 +310,43 @@ final class FileImporterTest implements FileImporter.Listener {
         assertThat(rejections).hasSize(2);
     }
 
+    /** The same bytes are a correct file of another producer, so no such row may be dropped. */
     @Test
-    @ExpectedToFail(message = "the imported cards")
-    void misreadsNoRowBelowAHeaderThatResemblesTheRowsAboveIt() throws IOException {
+    void takesEveryValidRowAsDeclaredAlsoIfItCouldBeAHeaderOrATotal() throws IOException {
+        assertThat(readColumn(HEADER + "1,4000,m,5\n2,4001,m,6\n3,8001,Total,11", "id"))
+                .containsExactly("1", "2", "3");
         fields.set(2, new Field("amount", FieldType.STRING, true, false));
         assertThat(readColumn(HEADER + "a,c,m,low\nref,shop,pan,level\nb,m,c,low", "card"))
-                .as("the imported cards")
-                .containsOnly("c");
+                .containsExactly("c", "shop", "m");
+        assertThat(rejections).isEmpty();
     }
 
     @Test
-    @ExpectedToFail(message = "the imported ids")
-    void rejectsARowOfTotalsWhoseLabelIsInAnotherColumn() throws IOException {
-        assertThat(readColumn(HEADER + "1,4000,m,5\n2,4001,m,6\n3,8001,Total,11", "id"))
-                .as("the imported ids")
-                .containsExactly("1", "2");
+    void readsRowsThatLackTheTrailingSeparatorOfTheHeader() throws IOException {
+        String header = HEADER.replace("\n", ",\n");
+        assertThat(readColumn(header + "a,c,m,1\nb,c,m,1,250\nc,c,m,3\n" + header + "d,c,m,4\n", "amount"))
+                .containsExactly(1L, 3L, 4L);
+        assertThat(rejections).singleElement().asString().startsWith("3: the row has 5 cells");
+        assertThatThrownBy(() -> readColumn(header + "a,c,m,1\nb,c,m,2\nref,shop,pan,cents,\nd,m,c,4", "amount"))
+                .hasMessageContaining("line 4 has a header that differs");
+    }
+
+    @Test
+    void rejectsARowThatLacksASeparatorAmongRowsThatEndWithOne() throws IOException {
+        assertThat(readColumn("id,card,merchant,amount,tip,\nac,m,1,7,\nb,c,m,2,7,\nc,c,m,3,7,\n", "amount"))
+                .containsExactly(2L, 3L);
+        assertThat(rejections).singleElement().asString().startsWith("2: the row has 5 cells");
+    }
+
+    /** An unquoted decimal comma before an empty last column gives the same cells. */
+    @Test
+    void readsRowsWithATrailingSeparatorThatTheHeaderLacksOnlyWithTheOption() throws IOException {
+        String csv = HEADER + "a,c,m,1,\n" + HEADER + "b,c,m,2,\n";
+        assertThat(readColumn(csv, "amount")).isEmpty();
+        assertThat(rejections).hasSize(2).allMatch(message -> message.contains("--trailing-separator"));
+        hasTrailingSeparator = true;
+        assertThat(readColumn(csv + "c,c,m,1,250,\nd,c,m,1,250\n", "amount")).containsExactly(1L, 2L);
+        assertThat(rejections).hasSize(4);
     }
 
     @Test
@@ -616,7 +638,7 @@ final class FileImporterTest implements FileImporter.Listener {
                 appender,
                 this::createSchema,
                 new EventFormat(createSchema(), "s", new ValueFormat(times, integers, strings), decision),
-                new ImportOptions(UTF_8, sourceNames, true, hasQuotes, idColumnNames, 0),
+                new ImportOptions(UTF_8, sourceNames, true, hasQuotes, hasTrailingSeparator, idColumnNames, 0),
                 this);
     }
 
