@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLSocket;
@@ -184,6 +185,38 @@ final class NodeCertificateTest {
                 .hasMessageContaining("CN=issuer is signed with SHA1withRSA");
         assertThatThrownBy(() -> createTls.apply("weak-node.pem", "both.pem").close())
                 .hasMessageContaining("CN=node is signed with SHA-1");
+    }
+
+    @Test
+    void ordersItsChainAndNamesACertificateOutsideIt(@TempDir Path setupDirectory) throws IOException {
+        String script = """
+                cd "$0"
+                create() { name=$1; shift; openssl req -x509 -noenc -newkey ec -pkeyopt ec_paramgen_curve:P-256 \\
+                    -keyout "$name.key" -out "$name.pem" -subj "/CN=$name" "$@"; }
+                create root
+                create other
+                create issuer -CA root.pem -CAkey root.key
+                create node -CA issuer.pem -CAkey issuer.key -addext basicConstraints=CA:FALSE -addext subjectAltName=IP:127.0.0.1
+                cat node.pem node.pem issuer.pem > repeated.pem
+                cat node.pem root.pem issuer.pem > misordered.pem
+                cat root.pem issuer.pem node.pem > reversed.pem
+                cat node.pem other.pem issuer.pem > unrelated.pem
+                """;
+        Programs.runProgram("sh", "-ec", script, setupDirectory.toString());
+        Function<String, NodeTls> createTls = name -> new NodeTls(
+                new TlsFiles(
+                        setupDirectory.resolve(name),
+                        setupDirectory.resolve("node.key"),
+                        setupDirectory.resolve("root.pem")),
+                "127.0.0.1");
+
+        for (String name : List.of("repeated.pem", "misordered.pem", "reversed.pem")) {
+            try (NodeTls tls = createTls.apply(name)) {
+                assertThat(tls.hasRejectedFiles()).as(name).isFalse();
+            }
+        }
+        assertThatThrownBy(() -> createTls.apply("unrelated.pem").close())
+                .hasMessageContainingAll("tls.certificate", "CN=other is not in the chain of CN=node");
     }
 
     /** Python verifies strictly by default from 3.13 on. */

@@ -1,8 +1,5 @@
 package com.nivaro.velocity.ingest;
 
-import java.util.Objects;
-import java.time.ZonedDateTime;
-import java.time.LocalTime;
 import static com.nivaro.velocity.ingest.EventFormat.createInputError;
 
 import com.nivaro.velocity.protocol.input.PlausibleTimes;
@@ -10,10 +7,13 @@ import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -199,7 +199,8 @@ public record TimeFormat(
     }
 
     /** Without a {@code time}, returns the first instant of {@code date}, which a clock change can move from midnight. */
-    private static long convertLocalTime(String label, LocalDate date, @Nullable LocalTime time, @Nullable ZoneId zone) {
+    private static long convertLocalTime(
+            String label, LocalDate date, @Nullable LocalTime time, @Nullable ZoneId zone) {
         if (zone == null) {
             throw createInputError(label + " has no UTC offset; add one, or set --time-zone");
         }

@@ -1,6 +1,5 @@
 package com.nivaro.velocity.ingest;
 
-import java.util.TimeZone;
 import java.text.DateFormatSymbols;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TimeZone;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;

@@ -1,10 +1,5 @@
 package com.nivaro.velocity.ingest;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.Locale;
-import java.util.ArrayList;
-import java.time.format.DateTimeFormatter;
-import java.time.ZonedDateTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,13 +9,18 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.LongRange;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class TimeFormatTest {
     @Property(seed = "1")
@@ -137,15 +137,15 @@ final class TimeFormatTest {
     @CsvSource(
             quoteCharacter = '"',
             value = {
-        "zzzz, 2026-07-15, Australian Eastern Standard Time, America/New_York, +10:00",
-        "vvvv, 2026-07-15, Australian Central Time, America/Chicago, +09:30",
-        "zzzz, 2026-01-15, Mexican Pacific Standard Time, America/Los_Angeles, -07:00",
-        "zzzz, 2026-07-15, British Summer Time, , +01:00",
-        "zzzz, 2026-07-15, irish standard time, , +01:00",
-        "zzzz, 2026-07-15, Myanmar Time, , +06:30",
-        "[zzzz][z], 2026-07-15, EDT, , -04:00",
-        "'not UTC zone' z, 2026-07-15, not UTC zone EDT, , -04:00"
-    })
+                "zzzz, 2026-07-15, Australian Eastern Standard Time, America/New_York, +10:00",
+                "vvvv, 2026-07-15, Australian Central Time, America/Chicago, +09:30",
+                "zzzz, 2026-01-15, Mexican Pacific Standard Time, America/Los_Angeles, -07:00",
+                "zzzz, 2026-07-15, British Summer Time, , +01:00",
+                "zzzz, 2026-07-15, irish standard time, , +01:00",
+                "zzzz, 2026-07-15, Myanmar Time, , +06:30",
+                "[zzzz][z], 2026-07-15, EDT, , -04:00",
+                "'not UTC zone' z, 2026-07-15, not UTC zone EDT, , -04:00"
+            })
     void readsOnlyTheWholeZoneNameThatThePatternHasConsumed(
             String zonePattern, String date, String name, ZoneId zone, String expectedOffset) {
         TimeFormat format = new TimeFormat(null, zone, List.of(new TimePattern("yyyy-MM-dd HH:mm " + zonePattern)));

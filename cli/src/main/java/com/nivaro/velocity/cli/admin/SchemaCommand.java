@@ -6,9 +6,9 @@ import com.nivaro.velocity.processor.change.SchemaChanges;
 import com.nivaro.velocity.processor.compiler.SchemaException;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.SchemaSource;
+import com.nivaro.velocity.server.config.TextFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -102,7 +102,7 @@ public final class SchemaCommand {
 
     static String readFile(Path file) {
         try {
-            return Files.readString(file);
+            return TextFiles.readText(file);
         } catch (IOException failure) {
             throw new UncheckedIOException("cannot read %s as UTF-8 text".formatted(file), failure);
         }

@@ -157,7 +157,8 @@ final class CsvRowReader implements RowReader {
     /** A separator inside an unquoted value, or a missing one, shifts the later values to other columns. */
     private void requireCellCount() {
         int nameCount = header.names().size();
-        boolean hasTrailingSeparator = cells.size() == nameCount + 1 && cells.getLast().isEmpty();
+        boolean hasTrailingSeparator =
+                cells.size() == nameCount + 1 && cells.getLast().isEmpty();
         if (options.hasTrailingSeparator() ? hasTrailingSeparator : cells.size() == nameCount) {
             return;
         }
@@ -179,7 +180,8 @@ final class CsvRowReader implements RowReader {
     /** Returns the cells without any empty ones beyond those of the header. */
     private List<String> getHeaderCandidate() {
         int nameCount = header.names().size();
-        return cells.size() > nameCount && CsvHeader.removeTrailingEmptyCells(cells).size() <= nameCount
+        return cells.size() > nameCount
+                        && CsvHeader.removeTrailingEmptyCells(cells).size() <= nameCount
                 ? cells.subList(0, nameCount)
                 : cells;
     }

@@ -11,7 +11,7 @@ import java.nio.file.Path;
 public final class TextFiles {
     private TextFiles() {}
 
-    /** Throws {@link ConfigException}, which quotes no content, if {@code file} is not UTF-8. */
+    /** Drops a byte order mark. Throws {@link ConfigException}, which quotes no content, if {@code file} is not UTF-8. */
     public static String readText(Path file) throws IOException {
         ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
         CharBuffer text = CharBuffer.allocate(bytes.remaining());
@@ -21,8 +21,9 @@ public final class TextFiles {
         if (isMalformed) {
             long lineNumber =
                     1 + text.chars().filter(character -> character == '\n').count();
-            throw new ConfigException("line %s of %s is not valid UTF-8".formatted(lineNumber, file));
+            throw new ConfigException(
+                    "line %s of %s is not valid UTF-8; save the file in that encoding".formatted(lineNumber, file));
         }
-        return text.toString();
+        return text.toString().replaceFirst("^\ufeff", "");
     }
 }

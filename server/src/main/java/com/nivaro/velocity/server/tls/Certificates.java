@@ -21,11 +21,13 @@ import java.security.interfaces.RSAPublicKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.security.spec.PSSParameterSpec;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -58,6 +60,33 @@ final class Certificates {
             throw new CertificateException("the file holds no PEM certificate");
         }
         return certificates;
+    }
+
+    /** Returns each certificate of {@code pem} once, followed by its issuer, which is the only order that Netty takes. */
+    static X509Certificate[] parseChain(String pem) throws CertificateException {
+        List<X509Certificate> remaining =
+                new ArrayList<>(Arrays.stream(parseCertificates(pem)).distinct().toList());
+        List<X509Certificate> chain = new ArrayList<>();
+        Optional<X509Certificate> next = remaining.stream()
+                .filter(leaf -> remaining.stream().noneMatch(other -> !other.equals(leaf) && isIssuedBy(other, leaf)))
+                .findFirst()
+                .or(() -> Optional.of(remaining.getFirst()));
+        while (next.isPresent()) {
+            X509Certificate certificate = next.get();
+            chain.add(certificate);
+            remaining.remove(certificate);
+            next = remaining.stream()
+                    .filter(issuer -> issuer.getSubjectX500Principal().equals(certificate.getIssuerX500Principal()))
+                    .findFirst();
+        }
+        if (!remaining.isEmpty()) {
+            throw new CertificateException(
+                    "%s is not in the chain of %s; keep only the node's certificate and its issuers"
+                            .formatted(
+                                    remaining.getFirst().getSubjectX500Principal(),
+                                    chain.getFirst().getSubjectX500Principal()));
+        }
+        return chain.toArray(X509Certificate[]::new);
     }
 
     /** Returns the key in {@code pem}, if it is the counterpart of {@code publicKey}. */

@@ -59,7 +59,7 @@ record TlsContexts(
         X509Certificate[] authorities =
                 runStep("ca", files.caFile(), () -> Certificates.parseCertificates(contents.ca()));
         X509Certificate[] chain = runStep("certificate", files.certificateFile(), () -> {
-            X509Certificate[] parsed = Certificates.parseCertificates(contents.certificate());
+            X509Certificate[] parsed = Certificates.parseChain(contents.certificate());
             Certificates.verifyChain(parsed, authorities);
             Certificates.requireStrongAlgorithms(parsed, authorities);
             Certificates.requireHost(parsed[0], host);

@@ -1,8 +1,10 @@
 package com.nivaro.velocity.server.security;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.server.config.ConfigException;
+import com.nivaro.velocity.server.config.TextFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -21,5 +23,12 @@ class CredentialEncodingTest {
                 .isInstanceOf(ConfigException.class)
                 .hasMessageContaining("line 2 of " + file + " is not valid UTF-8")
                 .hasNoCause();
+    }
+
+    @Test
+    void takesAByteOrderMarkForNoPartOfTheFirstName(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(directory.resolve("credentials"), "\ufeffpayments");
+
+        assertThat(TextFiles.readText(file)).isEqualTo("payments");
     }
 }
