@@ -1,11 +1,13 @@
 package com.nivaro.velocity.cli;
 
+import com.nivaro.velocity.cli.common.PathConverter;
 import com.nivaro.velocity.cli.common.StandardOutput;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -23,6 +25,7 @@ final class CommandLines {
     static CommandLine createCommandLine(Object rootCommand) {
         return new CommandLine(rootCommand)
                 .registerConverter(Duration.class, new DurationConverter())
+                .registerConverter(Path.class, new PathConverter())
                 .setExpandAtFiles(false)
                 .setExecutionStrategy(CommandLines::executeCommand)
                 .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))

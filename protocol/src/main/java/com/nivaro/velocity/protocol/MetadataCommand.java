@@ -3,6 +3,7 @@ package com.nivaro.velocity.protocol;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -22,9 +23,7 @@ public sealed interface MetadataCommand {
                         reader.readVarInt(),
                         reader.readString(),
                         SchemaSource.read(reader),
-                        reader.hasRemaining()
-                                ? Set.copyOf(reader.readList(input -> input.readEnum(SchemaRisk.class)))
-                                : Set.of());
+                        ApplySchema.readRisks(reader));
             case FinalizeUpgrade.CODE -> new FinalizeUpgrade(reader.readVarInt());
             case CancelMoves.CODE -> new CancelMoves();
             case RecordBackup.CODE -> new RecordBackup(LastBackup.read(reader));
@@ -74,7 +73,7 @@ public sealed interface MetadataCommand {
      * Makes {@code source} the version after {@code baseVersion}, which must be the latest.
      *
      * @param sourceName the file name to use in error messages
-     * @param allowedRisks a change with any other risk is refused; a client of release 0.1.0 omits the list
+     * @param allowedRisks a change with any other risk is refused
      */
     record ApplySchema(int baseVersion, String sourceName, SchemaSource source, Set<SchemaRisk> allowedRisks)
             implements MetadataCommand {
@@ -94,7 +93,21 @@ public sealed interface MetadataCommand {
         @Override
         public void write(ByteWriter writer) {
             source.write(writer.writeByte(CODE).writeVarLong(baseVersion).writeString(sourceName));
-            writer.writeList(allowedRisks.stream().sorted().toList(), (risk, out) -> out.writeEnum(risk));
+            // A node of release 0.3.0 refuses an unknown ordinal, but ignores what follows the list.
+            List<SchemaRisk> listedRisks = allowedRisks.stream()
+                    .filter(risk -> risk != SchemaRisk.EVENT_LOSS)
+                    .sorted()
+                    .toList();
+            writer.writeList(listedRisks, (risk, out) -> out.writeEnum(risk));
+            writer.writeBoolean(allowedRisks.contains(SchemaRisk.EVENT_LOSS));
+        }
+
+        private static Set<SchemaRisk> readRisks(ByteReader reader) {
+            Set<SchemaRisk> risks = new HashSet<>(reader.readList(input -> input.readEnum(SchemaRisk.class)));
+            if (reader.hasRemaining() && reader.readBoolean()) {
+                risks.add(SchemaRisk.EVENT_LOSS);
+            }
+            return Set.copyOf(risks);
         }
 
         /** Omits the text, which the metadata retains, so that an audit record stays short. */

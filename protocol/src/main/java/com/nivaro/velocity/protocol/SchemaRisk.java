@@ -14,7 +14,9 @@ public enum SchemaRisk {
     MEMORY_SHORTAGE,
 
     /** If a restore has lost a stream that is added, its repeated guarded appends may get other decision ids. */
-    NEW_DECISION_IDS;
+    NEW_DECISION_IDS,
+    /** A stream gets a retention, or a shorter one, which deletes its older events and their outcomes for good. */
+    EVENT_LOSS;
 
     /** Returns the option of {@code velocity schema apply} that allows the effect. */
     public String getOptionName() {

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.peers;
 
+import com.nivaro.velocity.cli.common.PathConverter;
 import com.nivaro.velocity.peers.valkey.ValkeyPeer;
 import com.nivaro.velocity.testkit.cluster.Installation;
 import com.nivaro.velocity.testkit.lab.LabTopology;
@@ -45,6 +46,7 @@ public final class CompareCommand implements Callable<Integer> {
 
     static void executeCommand(Callable<Integer> command, String[] arguments) {
         System.exit(new CommandLine(command)
+                .registerConverter(Path.class, new PathConverter())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionExceptionHandler((exception, _, _) -> {
                     System.err.println("compare: " + exception);
@@ -57,6 +59,10 @@ public final class CompareCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         checkPrerequisites();
         Path resultFile = options.csvFile == null ? createTemporaryFile() : options.csvFile;
+        if (Files.exists(resultFile) && Files.size(resultFile) > 0) {
+            throw new IllegalArgumentException(
+                    "--csv=%s is not empty; name another file, or delete it".formatted(resultFile));
+        }
         Files.writeString(resultFile, StepResult.CSV_HEADER + "\n");
         List<String> failedRuns = new ArrayList<>();
         CpuSet allCpus = CpuSet.getAllowedCpus();

@@ -39,6 +39,9 @@ abstract class SchemaChangeCommand extends ClientCommand {
     @Option(names = "--allow-aggregate-loss", description = "Allow deleting aggregates that no backfill can restore.")
     private boolean allowsAggregateLoss;
 
+    @Option(names = "--allow-event-loss", description = "Allow a new or shorter retention, which deletes older events.")
+    private boolean allowsEventLoss;
+
     @Option(
             names = "--allow-refusals",
             description = "Switch at once. Decisions are refused until the aggregates that they read are complete.")
@@ -101,7 +104,7 @@ abstract class SchemaChangeCommand extends ClientCommand {
                         : finalState.latest().isPending() ? "pending" : isNew ? "applied" : "unchanged");
     }
 
-    private Set<SchemaRisk> listAllowedRisks() {
+    final Set<SchemaRisk> listAllowedRisks() {
         return Stream.of(SchemaRisk.values())
                 .filter(risk -> switch (risk) {
                     case INCOMPLETE_AGGREGATES -> allowsIncompleteAggregates;
@@ -109,6 +112,7 @@ abstract class SchemaChangeCommand extends ClientCommand {
                     case REFUSALS -> allowsRefusals;
                     case MEMORY_SHORTAGE -> allowsMemoryShortage;
                     case NEW_DECISION_IDS -> allowsNewDecisionIds;
+                    case EVENT_LOSS -> allowsEventLoss;
                 })
                 .collect(Collectors.toSet());
     }

@@ -1,9 +1,11 @@
 package com.nivaro.velocity.cli.admin;
 
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.processor.change.Retentions;
 import com.nivaro.velocity.processor.change.RollbackText;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.MetadataCommand;
+import com.nivaro.velocity.protocol.SchemaRisk;
 import com.nivaro.velocity.protocol.SchemaSource;
 import java.util.Locale;
 import java.util.Objects;
@@ -42,12 +44,22 @@ final class SchemaRollbackCommand extends SchemaChangeCommand {
                             + VERSION_OPTION);
         }
         long targetVersion = Objects.requireNonNullElse(version, latest.getRollbackVersion());
-        String text = RollbackText.createText(
+        String earlierText = RollbackText.createText(
                 state.getText(targetVersion, VERSION_OPTION),
                 otherVersion -> otherVersion == latest.getVersion()
                         ? state.getText(otherVersion, VERSION_OPTION)
                         : state.sources().get((int) otherVersion - 1).text(),
                 latest);
+        String text = listAllowedRisks().contains(SchemaRisk.EVENT_LOSS)
+                ? earlierText
+                : Retentions.keepLongerRetentions(earlierText, latest);
+        if (!text.equals(earlierText)) {
+            System.err.printf(
+                    Locale.ROOT,
+                    "schema version %s has a shorter retention, so the present one is kept; %s restores it and deletes events%n",
+                    targetVersion,
+                    SchemaRisk.EVENT_LOSS.getOptionName());
+        }
         if (version == null
                 && !latest.isPending()
                 && latest.parseSuccessor(new SchemaSource(text, false), "rollback")

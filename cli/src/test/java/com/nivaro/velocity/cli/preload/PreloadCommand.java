@@ -1,6 +1,7 @@
 package com.nivaro.velocity.cli.preload;
 
 import com.nivaro.velocity.cli.common.ClusterShapeOptions;
+import com.nivaro.velocity.cli.common.PathConverter;
 import com.nivaro.velocity.cli.preload.AppendEncoder.Append;
 import com.nivaro.velocity.engine.host.EngineOptions;
 import com.nivaro.velocity.server.config.NodeConfig;
@@ -55,7 +56,9 @@ public final class PreloadCommand implements Callable<Integer> {
     private ClusterShapeOptions shape = new ClusterShapeOptions();
 
     public static void main(String[] arguments) {
-        System.exit(new CommandLine(new PreloadCommand()).execute(arguments));
+        System.exit(new CommandLine(new PreloadCommand())
+                .registerConverter(Path.class, new PathConverter())
+                .execute(arguments));
     }
 
     @Override

@@ -126,7 +126,8 @@ public final class SchemaEffects {
         boolean backfills = after.getSource().backfills() || (isAwaited && switchesAtOnce());
         boolean lacksStoredEvents = deletedEvents.coversDeletedEvents(aggregate.window(), stream)
                 || (deletedEvents.exceedsRetention(aggregate.window(), stream)
-                        && (shortensRetention(stream) || deletedEvents.mayDeleteBeforeBackfillEnds(stream)));
+                        && (Retentions.isShortened(before, stream)
+                                || deletedEvents.mayDeleteBeforeBackfillEnds(stream)));
         if (isLifetime && lacksStoredEvents) {
             addEffect(SchemaRisk.INCOMPLETE_AGGREGATES, "%s can never be complete: retention has deleted events", name);
         } else if (isLifetime && isAwaited && !backfills) {
@@ -183,9 +184,9 @@ public final class SchemaEffects {
                     stream.name(),
                     declared.decisions().get(declared.requiredDecisionId()).name());
         }
-        if (shortensRetention(declared)) {
+        if (Retentions.isShortened(before, declared)) {
             addEffect(
-                    null,
+                    SchemaRisk.EVENT_LOSS,
                     "events of %s that are older than %s ms are deleted, and no rollback restores them",
                     stream.name(),
                     declared.retentionMillis());
@@ -195,12 +196,6 @@ public final class SchemaEffects {
         if (declared.hasRetention() && !stream.hasRetention()) {
             addEffect(null, "new events of %s are refused without a time, also after a rollback", stream.name());
         }
-    }
-
-    private boolean shortensRetention(StreamDefinition declared) {
-        StreamDefinition served = before.getStreams().get(declared.id());
-        return declared.hasRetention()
-                && (!served.hasRetention() || declared.retentionMillis() < served.retentionMillis());
     }
 
     /** A window input has one bit per condition, and a pending version adds its conditions to those that serve. */

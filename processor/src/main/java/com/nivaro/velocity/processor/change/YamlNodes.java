@@ -40,6 +40,13 @@ final class YamlNodes {
         return new MappingNode(mapping.getTag(), members, mapping.getFlowStyle());
     }
 
+    static Node withoutMember(Node parent, String name) {
+        List<NodeTuple> members = listMembers(parent).stream()
+                .filter(member -> !getName(member).equals(name))
+                .toList();
+        return new MappingNode(parent.getTag(), members, ((MappingNode) parent).getFlowStyle());
+    }
+
     static @Nullable Node findValue(@Nullable Node parent, String name) {
         NodeTuple member = findMember(parent, name);
         return member == null ? null : member.getValueNode();

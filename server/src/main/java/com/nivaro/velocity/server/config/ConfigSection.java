@@ -1,6 +1,7 @@
 package com.nivaro.velocity.server.config;
 
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,16 @@ final class ConfigSection {
             throw createValueError(key, "a non-empty string");
         }
         return value.toString();
+    }
+
+    /** A relative path starts in the directory of {@code configFile}. */
+    Path getPath(String key, Path configFile) {
+        String text = getString(key);
+        try {
+            return configFile.toAbsolutePath().resolveSibling(LocalPaths.parsePath(text));
+        } catch (IllegalArgumentException invalid) {
+            throw createError(key + ": " + invalid.getMessage());
+        }
     }
 
     List<String> getStrings(String key) {

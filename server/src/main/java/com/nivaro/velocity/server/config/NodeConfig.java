@@ -92,7 +92,7 @@ public record NodeConfig(
         InetSocketAddress httpAddress = resolveAddress(root, "http_address", "127.0.0.1", listenAddress.getPort() + 1);
         SecurityConfig.requireProtection(root, "listen_address", listenAddress);
         SecurityConfig.requireProtection(root, "http_address", httpAddress);
-        Path schemaFile = file.toAbsolutePath().resolveSibling(root.getString("schema"));
+        Path schemaFile = root.getPath("schema", file);
         String schemaText = readText(schemaFile);
         Schema schema = ConfiguredSchema.parseSchema(schemaText, schemaFile.toString());
         long memoryBudgetBytes =
@@ -100,7 +100,7 @@ public record NodeConfig(
         return new NodeConfig(
                 layout,
                 nodeId,
-                file.toAbsolutePath().resolveSibling(root.getString("data_directory")),
+                root.getPath("data_directory", file),
                 schema,
                 schemaText,
                 listenAddress,

@@ -28,15 +28,15 @@ public record SecurityConfig(
     public static final SecurityConfig DISABLED = new SecurityConfig(null, null, null, Set.of());
 
     static SecurityConfig parseSettings(ConfigSection root, Path configFile, SchemaDescriptor schema) {
-        Path dataDirectory = resolvePath(root, "data_directory", configFile);
+        Path dataDirectory = root.getPath("data_directory", configFile);
         ClusterSecret secret = root.hasKey("secret_file")
-                ? readSecret(root, resolvePath(root, "secret_file", configFile), dataDirectory)
+                ? readSecret(root, root.getPath("secret_file", configFile), dataDirectory)
                 : null;
         if (secret == null && schema.hasSensitiveField()) {
             throw root.createError(
                     "a schema with sensitive: true needs secret_file, with the same content on every node; create one with `openssl rand -hex 32`");
         }
-        Path auditFile = root.hasKey("audit_log") ? resolvePath(root, "audit_log", configFile) : null;
+        Path auditFile = root.hasKey("audit_log") ? root.getPath("audit_log", configFile) : null;
         if (!root.hasKey("credentials_file")) {
             return new SecurityConfig(null, secret, auditFile, listHostNames(root));
         }
@@ -48,7 +48,7 @@ public record SecurityConfig(
                     + " add one, or set allow_plaintext: true");
         }
         return new SecurityConfig(
-                resolvePath(root, "credentials_file", configFile),
+                root.getPath("credentials_file", configFile),
                 secret,
                 auditFile == null ? dataDirectory.resolve("audit.jsonl") : auditFile,
                 Set.of());
@@ -86,10 +86,6 @@ public record SecurityConfig(
 
     private static boolean isEnabled(ConfigSection root, String key) {
         return root.hasKey(key) && root.getBoolean(key);
-    }
-
-    private static Path resolvePath(ConfigSection root, String key, Path configFile) {
-        return configFile.toAbsolutePath().resolveSibling(root.getString(key));
     }
 
     private static ClusterSecret readSecret(ConfigSection root, Path file, Path dataDirectory) {

@@ -7,10 +7,9 @@ import java.util.List;
 public record TlsFiles(Path certificateFile, Path keyFile, Path caFile) {
     static TlsFiles parseSection(ConfigSection root, Path configFile) {
         ConfigSection section = root.getSection("tls", List.of("certificate", "key", "ca"));
-        Path absoluteFile = configFile.toAbsolutePath();
         return new TlsFiles(
-                absoluteFile.resolveSibling(section.getString("certificate")),
-                absoluteFile.resolveSibling(section.getString("key")),
-                absoluteFile.resolveSibling(section.getString("ca")));
+                section.getPath("certificate", configFile),
+                section.getPath("key", configFile),
+                section.getPath("ca", configFile));
     }
 }

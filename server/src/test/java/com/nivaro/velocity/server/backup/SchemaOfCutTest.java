@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.MetadataCommand;
+import com.nivaro.velocity.protocol.SchemaRisk;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.restore.StoredBackups;
@@ -50,6 +51,7 @@ final class SchemaOfCutTest {
 
     private static void addRetention(VelocityClient client, String text) {
         var source = new SchemaSource(text.replace("    primary_key:", "    retention: 90d\n    primary_key:"), false);
-        client.submitMetadataCommand(new MetadataCommand.ApplySchema(1, "schema", source, Set.of()), false);
+        client.submitMetadataCommand(
+                new MetadataCommand.ApplySchema(1, "schema", source, Set.of(SchemaRisk.EVENT_LOSS)), false);
     }
 }

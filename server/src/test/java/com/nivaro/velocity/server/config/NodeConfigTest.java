@@ -104,6 +104,8 @@ final class NodeConfigTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
+            data_directory: data | data_directory: s3://b/d | data_directory: the value is a URL
+            schema: schema.yaml  | schema: file:///s.yaml | schema: the value is a URL
             node_id: 1           | node: 1              | unknown key node
             node_id: 1           | node_id: 4           | node_id=4 is not listed
             node_id: 1           | node_id:             | node_id needs a value

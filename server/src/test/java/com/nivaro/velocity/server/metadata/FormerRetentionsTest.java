@@ -8,6 +8,7 @@ import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.SchemaRisk;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.upgrade.FeatureLevels;
 import java.util.List;
@@ -59,7 +60,7 @@ class FormerRetentionsTest {
 
     private Schema addVersion(String text) {
         var command = new MetadataCommand.ApplySchema(
-                state.schemas().size(), "s.yaml", new SchemaSource(text, true), Set.of());
+                state.schemas().size(), "s.yaml", new SchemaSource(text, true), Set.of(SchemaRisk.EVENT_LOSS));
         state = new SchemaCommands(FIRST, false).addVersion(state, command);
         return Schema.parseHistory(state.schemas());
     }

@@ -41,10 +41,15 @@ public record BackupDirectory(Path root) {
 
     /** Creates the directory if it is absent, and excludes other writers until the result is closed. */
     public Closeable lockDirectory() throws IOException {
+        Path lockFile = root.resolve("lock");
+        Path sourcesFile = root.resolve(SOURCES_NAME);
+        if (Files.exists(sourcesFile) && !Files.exists(lockFile) && listIds().isEmpty()) {
+            throw new IOException("a backup would replace %s, which no backup has written; name another directory"
+                    .formatted(sourcesFile));
+        }
         PrivateFiles.restrictIfPublic(PrivateFiles.createDirectories(root.resolve(FILES_NAME)));
         Directories.syncParent(root);
-        FileChannel channel =
-                FileChannel.open(PrivateFiles.createFileIfAbsent(root.resolve("lock")), StandardOpenOption.WRITE);
+        FileChannel channel = FileChannel.open(PrivateFiles.createFileIfAbsent(lockFile), StandardOpenOption.WRITE);
         if (channel.tryLock() == null) {
             channel.close();
             throw new IOException(root + " is in use by another backup or prune");

@@ -11,8 +11,11 @@ import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +88,9 @@ record ClusterFiles(Path directory) {
         Path installedFile = directory.resolve(SCHEMA_FILE_NAME);
         try {
             if (!hasState()) {
-                replaceFile(installedFile, Files.readString(requestedFile == null ? defaultFile : requestedFile));
+                Path sourceFile = requestedFile == null ? defaultFile : requestedFile;
+                requireNoForeignFile(sourceFile);
+                replaceFile(installedFile, Files.readString(sourceFile));
             } else if (requestedFile != null && Files.mismatch(requestedFile, installedFile) != -1) {
                 throw new IllegalArgumentException(
                         "schema %s differs from the existing cluster's %s".formatted(requestedFile, installedFile));
@@ -172,6 +177,26 @@ record ClusterFiles(Path directory) {
                 task.run();
             } catch (IOException exception) {
                 throw new UncheckedIOException(exception);
+            }
+        }
+    }
+
+    /** Throws if a new cluster would replace a file, unless an earlier attempt to create it has left that file. */
+    private void requireNoForeignFile(Path schemaFile) throws IOException {
+        Path installedFile = directory.resolve(SCHEMA_FILE_NAME);
+        List<Path> replacedPaths =
+                new ArrayList<>(List.of(getAuthority().directory(), getSecrets().getAdminCredentialFile()));
+        if (Files.exists(installedFile) && Files.mismatch(schemaFile, installedFile) != -1) {
+            replacedPaths.add(installedFile);
+        }
+        try (DirectoryStream<Path> nodeDirectories = Files.newDirectoryStream(directory, "node-{[0-9],[0-9][0-9]}")) {
+            nodeDirectories.forEach(replacedPaths::add);
+        }
+        for (Path path : replacedPaths) {
+            if (Files.exists(path) && !needsInitialization()) {
+                throw new IllegalArgumentException(
+                        "%s is not part of a cluster, and a new one would replace it; move it, or give another --directory"
+                                .formatted(path));
             }
         }
     }

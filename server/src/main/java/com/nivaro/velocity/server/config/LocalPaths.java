@@ -1,0 +1,21 @@
+package com.nivaro.velocity.server.config;
+
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+
+/** Parses the paths of arguments and settings. */
+public final class LocalPaths {
+    /** Matches {@code s3://bucket}, the {@code s3:/bucket} that remains after normalization, and {@code host:/directory}. */
+    private static final Pattern REMOTE_PREFIX = Pattern.compile("[^/]+:/");
+
+    private LocalPaths() {}
+
+    /** Throws {@link IllegalArgumentException} for a URL, which would otherwise name a relative directory such as {@code s3:}. */
+    public static Path parsePath(String text) {
+        if (REMOTE_PREFIX.matcher(text).lookingAt()) {
+            // The message omits the value, because a URL can contain a password.
+            throw new IllegalArgumentException("the value is a URL or a remote location, but a local path is expected");
+        }
+        return Path.of(text);
+    }
+}
