@@ -66,5 +66,6 @@ window: 5m                     # of count_5m and spend_5m in the cluster's schem
 retention: 0s                  # of the stream in the cluster's schema; 0 is none
 verified_rate: 2000            # events per second on sampled cards, and as many on sampled merchants, besides hot keys
 max_clock_skew: 5s             # between as_of and the generator's clock
-audit_timeout: 120s            # how long the final verification retries one request
+audit_timeout: 120s            # how long the final verification retries while none of its requests succeeds
+audit_read_time: 35s           # then it stops reading refunded charges and the feed, beyond 500,000 of each; 0s: never
 cluster_is_first_release: false  # leaves out what release 0.1.0 lacks: partial answers, and replays of exclude_current

@@ -119,6 +119,53 @@ class WorkloadShapesTest {
     }
 
     @Test
+    void refusesRequestsBeyondMaxInFlightInsteadOfRepeatingThem() throws InterruptedException {
+        Map<String, String> overrides = Map.of(
+                "attempt_timeout",
+                "100ms",
+                "max_attempt_count",
+                "100",
+                "max_in_flight",
+                "90",
+                "duration",
+                "3s",
+                "card_read_ratio",
+                "0",
+                "merchant_read_ratio",
+                "0",
+                "refund_ratio",
+                "0");
+        cluster.waitUntilServing();
+        try (LoadRun run = startRun(cluster, "short-timeouts.yaml", overrides)) {
+            cluster.getNodes().forEach(node -> cluster.pauseNode(node.id()));
+            Thread.sleep(4000);
+            long endedCount = run.finishInterval().requestCount();
+            cluster.getNodes().forEach(node -> cluster.resumeNode(node.id()));
+            LoadReport report = run.awaitReport();
+
+            assertThat(report.authorization().count() - endedCount).isLessThanOrEqualTo(90);
+            assertThat(report.violations()).isEmpty();
+        }
+    }
+
+    @Test
+    void resolvesEveryWriteAfterAnOutageThatOutlastsTheAuditTimeout() throws InterruptedException {
+        // The stream has no retention, but this parameter makes the generator resolve outcomes during the traffic.
+        Map<String, String> overrides =
+                Map.of("retention", "10m", "rate", "300", "timeout", "500ms", "audit_timeout", "4s", "duration", "12s");
+        try (LoadRun run = startRun(cluster, "peak.yaml", overrides)) {
+            run.awaitMeasurementStart();
+            cluster.getNodes().forEach(node -> cluster.pauseNode(node.id()));
+            Thread.sleep(7000);
+            cluster.getNodes().forEach(node -> cluster.resumeNode(node.id()));
+            LoadReport report = run.awaitReport();
+
+            assertThat(report.violations()).isEmpty();
+            assertThat(report.verification().unknownOutcomeCount()).isPositive();
+        }
+    }
+
+    @Test
     void resolvesUnknownOutcomesAndRefundsChargesBeforeTheyExpire(@TempDir Path directory)
             throws IOException, InterruptedException {
         Path schema = Files.writeString(

@@ -44,7 +44,7 @@ final class AggregateChecker {
         expectedCounts = new AtomicLongArray(answers.getRowCount());
         expectedSpends = new AtomicLongArray(answers.getRowCount());
         LongSummaryStatistics times =
-                events.streamRows().mapToLong(events::getTimeMillis).summaryStatistics();
+                events.streamRows().parallel().mapToLong(events::getTimeMillis).summaryStatistics();
         minTimeMillis = times.getCount() == 0 ? 0 : times.getMin();
         maxTimeMillis = times.getCount() == 0 ? 0 : times.getMax();
     }
@@ -92,9 +92,13 @@ final class AggregateChecker {
     /** Checks every answer, once all partitions have been added. A key with an unresolved event has no exact model. */
     void checkAnswers(ViolationLog violations) {
         BitSet unresolvedKeys = new BitSet();
-        events.streamRows().filter(events::isUnresolved).map(keyOfEvent).forEach(unresolvedKeys::set);
-        answerRowsByKey.values().forEach(rows -> orderChecker.checkPositionsOfKey(answers, rows));
-        answers.streamRows().forEach(row -> {
+        events.streamRows()
+                .parallel()
+                .filter(events::isUnresolved)
+                .map(keyOfEvent)
+                .forEachOrdered(unresolvedKeys::set);
+        answerRowsByKey.values().parallelStream().forEach(rows -> orderChecker.checkPositionsOfKey(answers, rows));
+        answers.streamRows().parallel().forEach(row -> {
             orderChecker.checkBounds(answers, row);
             AggregateAnswer answer = answers.getAnswer(row);
             if ((answer.count() != expectedCounts.get(row) || answer.spend() != expectedSpends.get(row))

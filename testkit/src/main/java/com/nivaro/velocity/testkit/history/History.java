@@ -88,12 +88,22 @@ public final class History implements AutoCloseable {
 
     /** Checks the whole history in O(n log n), and adds what it finds to {@link #getViolations}. */
     public void check() {
+        checkOrderAndAggregates();
+        checkRefunds();
+    }
+
+    /** The part of {@link #check} that can run while the stored charges and the outcome feed are still being recorded. */
+    public void checkOrderAndAggregates() {
         for (WriteTable writes : List.of(events, refunds)) {
-            writes.streamRows()
-                    .filter(writes::isUnresolved)
-                    .forEach(row -> violations.add(ViolationKind.UNVERIFIED, () -> writes.describeWrite(row)));
-            writes.streamRows().filter(writes::isAcknowledged).forEach(row -> writes.checkEffect(row, "acknowledged"));
+            writes.streamRows().parallel().forEach(row -> {
+                if (writes.isUnresolved(row)) {
+                    violations.add(ViolationKind.UNVERIFIED, () -> writes.describeWrite(row));
+                } else if (writes.isAcknowledged(row)) {
+                    writes.checkEffect(row, "acknowledged");
+                }
+            });
         }
+
         OrderChecker orderChecker = new OrderChecker(options, violations);
         List<AggregateChecker> aggregateCheckers = List.of(
                 new AggregateChecker(events, events::getCard, cardAnswers, options.windowMillis(), orderChecker),
@@ -117,12 +127,17 @@ public final class History implements AutoCloseable {
             }
         });
         aggregateCheckers.forEach(checker -> checker.checkAnswers(violations));
+    }
+
+    /** The rest of {@link #check}. */
+    public void checkRefunds() {
         new RefundChecker(refunds, violations).checkRefunds();
     }
 
     /** Checks the verdicts of the cards whose events are all recorded, each with {@link EventTable#recordVerdict}. */
     public void checkApprovals(IntPredicate isVerifiedCard, long dailyLimit) {
         int[] rows = events.streamRows()
+                .parallel()
                 .filter(row -> isVerifiedCard.test(events.getCard(row)))
                 .toArray();
         Rows.forEachGroup(rows, events::getCard, new ApprovalChecker(events, dailyLimit, violations)::checkCard);

@@ -6,6 +6,8 @@ import java.util.Arrays;
 
 /** Replays the refunds of each charge in log order, and compares each outcome and the stored total with the model. */
 final class RefundChecker {
+    private static final int TASK_COUNT = 31;
+
     private final RefundTable refunds;
     private final ViolationLog violations;
 
@@ -15,7 +17,10 @@ final class RefundChecker {
     }
 
     void checkRefunds() {
-        Rows.forEachGroup(refunds.streamRows().toArray(), refunds::getEventIndex, this::checkCharge);
+        Arrays.stream(Rows.splitByPartition(
+                        refunds.streamRows(), row -> refunds.getEventIndex(row) % TASK_COUNT, TASK_COUNT))
+                .parallel()
+                .forEach(rows -> Rows.forEachGroup(rows, refunds::getEventIndex, this::checkCharge));
         int[] decidedRows = refunds.streamRows().filter(refunds::isAcknowledged).toArray();
         for (int row : decidedRows) {
             if (refunds.isMissingFromFeed(row)) {
@@ -74,7 +79,7 @@ final class RefundChecker {
     private void checkDecisionIds(int[] decidedRows) {
         long[] hashes =
                 Arrays.stream(decidedRows).mapToLong(refunds::getDecisionIdHash).toArray();
-        Arrays.sort(hashes);
+        Arrays.parallelSort(hashes);
         for (int index = 1; index < hashes.length; index++) {
             long hash = hashes[index];
             if (hash == hashes[index - 1]) {

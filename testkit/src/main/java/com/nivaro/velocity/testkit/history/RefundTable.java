@@ -118,8 +118,23 @@ public final class RefundTable extends WriteTable {
         return table.get(chargeRow, STORED_REFUNDED);
     }
 
-    boolean isMissingFromFeed(int row) {
-        return isFeedComplete && !isInFeed(row);
+    /** The feed lists a partition in log order, so it must have listed the outcomes before the last one that was read. */
+    synchronized boolean isMissingFromFeed(int row) {
+        return !isInFeed(row)
+                && (isFeedComplete || getOffset(row) < lastFeedOffsetByPartition.getOrDefault(getPartition(row), 0L));
+    }
+
+    /** Returns the number of refunds whose entry in the outcome feed was compared. */
+    public long countFeedEntries() {
+        return streamRows().parallel().filter(this::isInFeed).count();
+    }
+
+    /** Returns the number of charges whose stored {@code refunded} was compared. */
+    public long countStoredCharges() {
+        return streamRows()
+                .parallel()
+                .filter(row -> getStoredRefunded(row) != RefundOutcome.NOT_REPORTED)
+                .count();
     }
 
     private boolean isInFeed(int row) {

@@ -23,7 +23,7 @@ final class Rows {
                     .toArray();
         }
         Arrays.setAll(keys, index -> (keys[index] - range.getMin()) << indexBits | index);
-        Arrays.sort(keys);
+        Arrays.parallelSort(keys);
         long indexMask = (1L << indexBits) - 1;
         return Arrays.stream(keys)
                 .mapToInt(key -> rows[(int) (key & indexMask)])

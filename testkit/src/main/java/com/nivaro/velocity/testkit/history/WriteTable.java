@@ -6,6 +6,7 @@ import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.testkit.history.RowTable.Column;
 import java.lang.foreign.Arena;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /** One row per write identity, which merges the results of all its attempts. Thread-safe. */
@@ -25,6 +26,8 @@ public abstract sealed class WriteTable permits EventTable, RefundTable {
     final RowTable table;
     final ViolationLog violations;
     private final Object[] locks = new Object[LOCK_COUNT];
+    /** Guarded by itself. */
+    private final BitSet unknownRows = new BitSet();
 
     WriteTable(Arena arena, Column lastColumn, ViolationLog violations) {
         this.table = new RowTable(arena, lastColumn);
@@ -50,7 +53,22 @@ public abstract sealed class WriteTable permits EventTable, RefundTable {
     public final void recordFailure(int row, ErrorCode code) {
         synchronized (getLock(row)) {
             setResults(row, getResults(row).withError(code));
+            if (isUnresolved(row)) {
+                synchronized (unknownRows) {
+                    unknownRows.set(row);
+                }
+            }
         }
+    }
+
+    /** Returns the unresolved rows of which a call has failed since the previous call of this method. */
+    public final int[] takeUnknownRows() {
+        BitSet rows = new BitSet();
+        synchronized (unknownRows) {
+            rows.or(unknownRows);
+            unknownRows.clear();
+        }
+        return rows.stream().filter(this::isUnresolved).toArray();
     }
 
     /**

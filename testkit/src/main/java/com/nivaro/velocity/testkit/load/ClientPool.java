@@ -98,9 +98,13 @@ final class ClientPool implements AutoCloseable {
                     .threadFactory(getThreadFactory(getSenderIndex(index)))
                     .observer(null)
                     .timeout(workload.timeout())
-                    .maxInFlight(Math.clamp(workload.maxInFlight() / clientCount, 1, MAX_IN_FLIGHT_PER_CLIENT))
+                    .maxInFlight(getMaxInFlightPerClient())
                     .connect());
         }
+    }
+
+    int getMaxInFlightPerClient() {
+        return Math.clamp(workload.maxInFlight() / clientCount, 1, MAX_IN_FLIGHT_PER_CLIENT);
     }
 
     List<String> getZones() {

@@ -85,7 +85,7 @@ public final class CutAudit implements AutoCloseable {
         appendLostUnverifiedCharges();
         new OutcomeResolver(context, sender).resolveRemainingRows();
         new FinalAudit(context, clients, sender).runAudit();
-        context.history().check();
+
         requireNoViolation();
     }
 

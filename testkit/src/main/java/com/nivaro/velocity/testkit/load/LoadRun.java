@@ -15,6 +15,8 @@ import com.nivaro.velocity.testkit.workload.Workload;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -188,16 +190,19 @@ public final class LoadRun implements AutoCloseable {
     public LoadReport awaitReport() throws InterruptedException {
         awaitTrafficEnd();
         History history = context.history();
-        options.progress().println("Resolving unknown outcomes and reading the final state");
+        options.progress().println("Resolving unknown outcomes, reading the final state and checking the history");
+        long startNanos = System.nanoTime();
         resolver.resolveRemainingRows();
-        new FinalAudit(context, dispatcher.clients(), auditSender).runAudit();
-        options.progress().println("Checking the history");
-        history.check();
+        Map<String, Double> secondsByStep = new FinalAudit(context, dispatcher.clients(), auditSender).runAudit();
+
         if (!context.workload().guardDecision().isEmpty()) {
             history.checkApprovals(
                     context.keys()::isVerifiedCard, context.workload().dailyLimit());
         }
-        return new ReportBuilder(context, dispatcher).buildReport(monitor.getTimeSeries(), resolver.getRetriedCount());
+        double auditSeconds = (System.nanoTime() - startNanos) / 1e9;
+        options.progress().printf(Locale.ROOT, "The audit took %.1f s: %s%n", auditSeconds, secondsByStep);
+        return new ReportBuilder(context, dispatcher)
+                .buildReport(monitor.getTimeSeries(), resolver.getRetriedCount(), auditSeconds);
     }
 
     /** Throws {@link IllegalStateException} if the run has found a violation. */

@@ -6,6 +6,7 @@ import com.nivaro.velocity.testkit.report.Series;
 import com.nivaro.velocity.testkit.report.ZoneMetrics;
 import com.nivaro.velocity.testkit.workload.Workload;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,9 @@ final class MeasuredRequest<R> implements BiFunction<@Nullable R, @Nullable Thro
     private final Series series;
     private final VelocityClient client;
     private final ZoneMetrics metrics;
+    /** One is held until the last attempt has ended. Null without {@code attempt_timeout}. */
+    private final @Nullable Semaphore permits;
+
     private final long intendedNanos;
     private long sentNanos;
     private int attemptCount;
@@ -27,12 +31,14 @@ final class MeasuredRequest<R> implements BiFunction<@Nullable R, @Nullable Thro
             Series series,
             VelocityClient client,
             ZoneMetrics metrics,
+            @Nullable Semaphore permits,
             long intendedNanos) {
         this.dispatcher = dispatcher;
         this.request = request;
         this.series = series;
         this.client = client;
         this.metrics = metrics;
+        this.permits = permits;
         this.intendedNanos = intendedNanos;
     }
 
@@ -47,11 +53,16 @@ final class MeasuredRequest<R> implements BiFunction<@Nullable R, @Nullable Thro
     public @Nullable Void apply(@Nullable R answer, @Nullable Throwable failure) {
         long receivedNanos = dispatcher.clock().getNanos();
         ErrorCode code = request.recordResult(answer, failure, sentNanos, receivedNanos);
+        if (code != null && canRetry(code)) {
+            retryAttempt(receivedNanos);
+            return null;
+        }
+        if (permits != null) {
+            permits.release();
+        }
         if (code == null) {
             dispatcher.recordDetails(answer, series, metrics, intendedNanos, receivedNanos);
             metrics.recordAnswer(series, intendedNanos, receivedNanos);
-        } else if (canRetry(code)) {
-            retryAttempt(receivedNanos);
         } else {
             metrics.recordError(series, code, intendedNanos, receivedNanos);
         }

@@ -59,7 +59,10 @@ public final class ProgressMonitor {
     public void monitorTraffic(BooleanSupplier isSendingDone, Runnable housekeeping, Duration completionMargin)
             throws InterruptedException {
         long startNanos = workload.getMeasurementStartNanos();
-        long deadlineNanos = workload.getEndNanos() + 2 * workload.timeout().toNanos() + completionMargin.toNanos();
+        long deadlineNanos = workload.getEndNanos()
+                + 2 * workload.timeout().toNanos()
+                + workload.maxAttemptCount() * workload.attemptTimeout().toNanos()
+                + completionMargin.toNanos();
         int second = (int) Math.floorDiv(-startNanos, SECOND_NANOS);
         while (!isSendingDone.getAsBoolean() || getPendingCount() > 0) {
             housekeeping.run();

@@ -42,7 +42,7 @@ public final class ReportBuilder {
         this.zones = dispatcher.metricsBySender();
     }
 
-    LoadReport buildReport(List<Second> timeSeries, long unknownOutcomeCount) {
+    LoadReport buildReport(List<Second> timeSeries, long unknownOutcomeCount, double auditSeconds) {
         Workload workload = context.workload();
         ViolationLog violations = context.history().getViolations();
         long startNanos = workload.getMeasurementStartNanos();
@@ -86,7 +86,7 @@ public final class ReportBuilder {
                 (gap.startNanos() - startNanos) / 1e9,
                 countErrors(),
                 SurgeReport.summarizeSurge(workload, zones),
-                summarizeVerification(unknownOutcomeCount),
+                summarizeVerification(unknownOutcomeCount, auditSeconds),
                 timeSeries);
     }
 
@@ -194,7 +194,7 @@ public final class ReportBuilder {
         return countByCode;
     }
 
-    private Verification summarizeVerification(long unknownOutcomeCount) {
+    private Verification summarizeVerification(long unknownOutcomeCount, double auditSeconds) {
         History history = context.history();
         RefundTable refunds = history.getRefunds();
         return new Verification(
@@ -203,9 +203,12 @@ public final class ReportBuilder {
                 history.getCardAnswerCount(),
                 history.getMerchantAnswerCount(),
                 refunds.getRowCount(),
-                refunds.streamRows().filter(refunds::isApproved).count(),
+                refunds.streamRows().parallel().filter(refunds::isApproved).count(),
+                refunds.countFeedEntries(),
+                refunds.countStoredCharges(),
                 unknownOutcomeCount,
-                history.getByteCount());
+                history.getByteCount(),
+                auditSeconds);
     }
 
     private static long sumOverZones(List<ZoneMetrics> zones, ToLongFunction<ZoneMetrics> counter) {

@@ -55,7 +55,10 @@ public record LoadReport(
      * What was verified.
      *
      * @param samplingStride every key is verified if 1, every second key if 2, and so on
-     * @param unknownOutcomeCount recorded writes whose outcome had to be resolved after the traffic
+     * @param feedEntryCount refunds that were also compared with the outcome feed
+     * @param storedChargeCount refunded charges that were read back
+     * @param unknownOutcomeCount recorded writes whose outcome had to be resolved by a retry
+     * @param auditSeconds from the end of the traffic until the verdict
      */
     public record Verification(
             int samplingStride,
@@ -64,8 +67,11 @@ public record LoadReport(
             long merchantAnswerCount,
             long refundCount,
             long approvedRefundCount,
+            long feedEntryCount,
+            long storedChargeCount,
             long unknownOutcomeCount,
-            long historyBytes) {}
+            long historyBytes,
+            double auditSeconds) {}
 
     /**
      * The authorizations that ended in one second, which is negative before the measurement.

@@ -62,6 +62,9 @@ final class ReportTable {
         out.format(
                 "             every refund: %,d, of which %,d approved; %,d writes had an unknown outcome%n",
                 verified.refundCount(), verified.approvedRefundCount(), verified.unknownOutcomeCount());
+        out.format(
+                "             read back: %,d feed entries, %,d refunded charges; the audit took %.0f s%n",
+                verified.feedEntryCount(), verified.storedChargeCount(), verified.auditSeconds());
         report.violations().forEach(violation -> out.format("  %s%n", violation));
         out.format(
                 "Violations   %,d%s%n",

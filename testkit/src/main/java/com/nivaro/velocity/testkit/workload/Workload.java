@@ -66,6 +66,7 @@ public record Workload(
         double verifiedRate,
         Duration maxClockSkew,
         Duration auditTimeout,
+        Duration auditReadTime,
         boolean clusterIsFirstRelease) {
     private static final long MAX_COUNT = 1_000_000_000;
     private static final long MAX_MILLIS = Duration.ofDays(7).toMillis();

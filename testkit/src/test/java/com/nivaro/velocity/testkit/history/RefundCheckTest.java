@@ -141,6 +141,16 @@ class RefundCheckTest extends HistoryFixture {
     }
 
     @Test
+    void reportsOutcomeThatThePartOfTheFeedWhichWasReadOmits() {
+        decideRefund(30, createOutcome(10, APPROVED, 30));
+        int second = decideRefund(30, createOutcome(11, APPROVED, 60));
+        decideRefund(30, createOutcome(12, APPROVED, 90));
+        refunds.recordFeedEntry(second, refunds.getOutcome(second));
+        assertViolations(OUTCOME_FEED);
+        assertThat(history.getViolations().getCount()).isEqualTo(1);
+    }
+
+    @Test
     void reportsOutcomeThatTheFeedRepeats() {
         int row = decideRefund(30, createOutcome(10, APPROVED, 30));
         readFeed(row, row);
