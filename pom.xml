@@ -128,6 +128,12 @@
       <artifactId>junit-jupiter</artifactId>
       <scope>test</scope>
     </dependency>
+    <!-- bin/test runs the compiled tests with this launcher, and with the settings of Surefire below. -->
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-console</artifactId>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
@@ -155,6 +161,10 @@
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <version>3.5.1</version>
+      </plugin>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <version>3.11.0</version>
       </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
@@ -258,6 +268,18 @@
             </executions>
           </plugin>
         </plugins>
+      </build>
+    </profile>
+    <!-- bin/test lints in its own directory, while the tests run from the unchecked classes. -->
+    <profile>
+      <id>lint</id>
+      <activation>
+        <property>
+          <name>velocity.lint</name>
+        </property>
+      </activation>
+      <build>
+        <directory>${project.basedir}/target/lint</directory>
       </build>
     </profile>
     <!-- bin/velocity compiles into its own directory, so that its unchecked classes never satisfy a checked build. -->

@@ -7,10 +7,6 @@
     <version>0.3.0</version>
   </parent>
   <artifactId>velocity-server</artifactId>
-  <properties>
-    <!-- The number of JVMs that run this module's test classes concurrently. -->
-    <server.fork.count>1</server.fork.count>
-  </properties>
   <dependencyManagement>
     <dependencies>
       <dependency>
@@ -100,18 +96,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <forkCount>${server.fork.count}</forkCount>
-          <systemPropertyVariables>
-            <velocity.fork.count>${server.fork.count}</velocity.fork.count>
-            <velocity.fork.number>$${surefire.forkNumber}</velocity.fork.number>
-          </systemPropertyVariables>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

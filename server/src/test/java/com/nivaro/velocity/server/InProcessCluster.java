@@ -50,10 +50,7 @@ public final class InProcessCluster implements AutoCloseable {
 
     private static final int MAX_PORT = 32_000;
 
-    /** Surefire numbers the JVMs of all modules that run concurrently, so a number can exceed this module's fork count. */
-    private static final int PORT_SET_COUNT = Integer.getInteger("velocity.fork.count", 1) > 1 ? 8 : 1;
-
-    private static final List<Integer> FORK_PORTS = shuffleForkPorts();
+    private static final List<Integer> PORTS = shufflePorts();
     private static final AtomicInteger NEXT_PORT_INDEX = new AtomicInteger();
     private static final int MAX_NODE_ID = 6;
 
@@ -286,20 +283,16 @@ public final class InProcessCluster implements AutoCloseable {
                 .isZero();
     }
 
-    /** Concurrent test JVMs choose from disjoint sets, because the port of a stopped node appears free. */
-    private static List<Integer> shuffleForkPorts() {
-        int setIndex = Integer.getInteger("velocity.fork.number", 1) % PORT_SET_COUNT;
-        List<Integer> forkPorts = IntStream.range(MIN_PORT, MAX_PORT)
-                .filter(port -> port % PORT_SET_COUNT == setIndex)
-                .boxed()
-                .collect(Collectors.toCollection(ArrayList::new));
-        Collections.shuffle(forkPorts);
-        return forkPorts;
+    private static List<Integer> shufflePorts() {
+        List<Integer> ports =
+                IntStream.range(MIN_PORT, MAX_PORT).boxed().collect(Collectors.toCollection(ArrayList::new));
+        Collections.shuffle(ports);
+        return ports;
     }
 
     /** Takes the ports in turn, so that two clusters of one test share none either. */
     private static List<Integer> findFreePorts(int count) {
-        return Stream.generate(() -> FORK_PORTS.get(NEXT_PORT_INDEX.getAndIncrement() % FORK_PORTS.size()))
+        return Stream.generate(() -> PORTS.get(NEXT_PORT_INDEX.getAndIncrement() % PORTS.size()))
                 .filter(InProcessCluster::isPortFree)
                 .limit(count)
                 .toList();
