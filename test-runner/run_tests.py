@@ -64,7 +64,7 @@ def select_projects(modules: list[Module]) -> list[str]:
 
 
 def compile_modules(modules: list[Module], profile_options: list[str]) -> None:
-    """Packages the modules too, so that the tests of other modules use the client's jar with its relocated libraries."""
+    """Packages the modules too, so that other modules' tests use the client's jar with its relocated libraries."""
     goals = ["package", "dependency:build-classpath", f"-Dmdep.outputFile={CLASS_PATH_FILE}"]
     command = [*MAVEN_COMMAND, "-T1C", "-Dquick", "-DskipTests", *profile_options, *select_projects(modules), *goals]
     if subprocess.run(command, cwd=ROOT_DIRECTORY, check=False).returncode != 0:
@@ -128,7 +128,10 @@ def main() -> None:
     classes_by_module = select_test_classes(names)
     profile_options = ["-Pextended"] if arguments.extended else []
     shutil.rmtree(OUTPUT_DIRECTORY, ignore_errors=True)
-    compile_modules(list(classes_by_module) or list_modules(), profile_options)
+    compile_modules(list(classes_by_module), profile_options)
+    if arguments.extended and any(name in names for name in ("cli", "ReleaseUpgradeTest")):
+        # ReleaseUpgradeTest is skipped if this fails, as in a checkout without history.
+        subprocess.run(["compatibility/build-previous-release"], cwd=ROOT_DIRECTORY, check=False)
 
     jobs = [] if lint_modules is None else create_lint_jobs(lint_modules, profile_options)
     if arguments.distribution:

@@ -1,0 +1,68 @@
+# Journal
+
+The journal records why the system is as it is: each problem, the options that were tried with their numbers, and what failed.
+An entry describes the code of its own time. The [manual](../README.md#documentation) describes the current product.
+
+| Directory | Content |
+|---|---|
+| [`design/`](design/) | One entry for each key decision |
+| [`measurements/`](measurements/) | Benchmarks, checks and reviews of one commit |
+| [`bugs/`](bugs/) | One entry for each bug, by area: its cause, its test and the cost of its fix |
+
+## The current entry of each key decision
+
+| Area | Decision | Entry |
+|---|---|---|
+| Replication | Raft per partition, and reads without leases | [Replication](design/replication.md) |
+| | Detecting a failure and electing an owner | [Failover](design/failover.md) |
+| | Leaving a node that stalls | [Stalls](design/stalls.md) |
+| | Verifying an old, empty or damaged disk | [Disk verification](design/disk-verification.md) |
+| | Serving after a clean reboot | [Clean reboot](design/clean-reboot.md) |
+| | Replacing a voter | [Membership](design/membership.md) |
+| Cluster | The cluster map and rebalancing | [Metadata](design/metadata.md) |
+| | Moves that cannot complete | [Move recovery](design/move-recovery.md) |
+| | Creating a cluster | [Cluster creation](design/cluster-creation.md) |
+| | Rolling upgrades | [Feature levels](design/feature-levels.md) |
+| | Cluster time and retention | [Log time](design/log-time.md) |
+| | When a node halts | [Halts](design/halts.md) |
+| Loss and restore | Backups and the scrub | [Backup](design/backup.md) |
+| | Timelines, tokens and feed cursors | [Lineage](design/lineage.md) |
+| | Accepted data loss in a partition | [Robustness](design/robustness.md) |
+| | Accepted data loss in the metadata group | [Metadata loss](design/metadata-loss.md) |
+| Authorizations | The budget of the whole path | [Authorization path](design/authorization-path.md) |
+| | Threads and sockets | [Node runtime](design/node-runtime.md) |
+| | CPU affinity | [Thread placement](design/thread-placement.md) |
+| | Batching of socket writes | [Write pacing](design/write-pacing.md) |
+| | Answering from the client's zone | [Local answers](design/local-answers.md) |
+| | Applying an event | [Apply path](design/apply-path.md) |
+| | Cold nodes | [Warm-up](design/warm-up.md) |
+| State | The window store | [Windows](design/windows.md) |
+| | Aggregate functions and long windows | [Aggregates](design/aggregates.md) |
+| | Secondary keys | [Delta streams](design/delta-streams.md) |
+| | Decisions and idempotency keys | [Decisions](design/decisions.md) |
+| | The answer to a retry | [Retried answers](design/retried-answers.md) |
+| Schema | The stored form | [Compiled schema](design/compiled-schema.md) |
+| | Changes on a live cluster | [Schema changes](design/schema-changes.md) |
+| | Pending versions and backfills | [Pending schemas](design/pending-schemas.md) |
+| Storage | The log | [Write-ahead log](design/write-ahead-log.md) |
+| | Checkpoints | [Checkpoints](design/checkpoints.md) |
+| | The store of records | [History store](design/history-store.md) |
+| | Its row format | [History segments](design/history-segments.md) |
+| | Its index and filters | [History index](design/history-index.md) |
+| | Pacing background I/O | [Background I/O](design/background-io.md) |
+| | The time of a start | [Restart](design/restart.md) |
+| Interfaces | The Java client and the HTTP gateway | [Client](design/client.md) |
+| | What an error code promises | [Error promises](design/error-promises.md) |
+| | File import | [Ingest](design/ingest.md) |
+| | Reading outside text | [Input rules](design/input-rules.md) |
+| | What the Kafka connector commits | [Kafka resume](design/kafka-resume.md) |
+| | Credentials and sensitive fields | [Security](design/security.md) |
+| | TLS | [TLS](design/tls.md) |
+| | Metrics | [Metrics](design/metrics.md) |
+| Testing | The simulator | [Simulator](design/simulator.md) |
+| | Faults on real processes | [Fault suite](design/fault-suite.md) |
+| | The load generator and its checker | [Load generator](design/load-generator.md) |
+| | Three zones on one machine | [Zone lab](design/zone-lab.md) |
+| | Running the tests concurrently | [Test runner](design/test-runner.md) |
+
+[Record store](design/record-store.md) and [Secondary keys](design/secondary-keys.md) describe designs that have been replaced.
