@@ -60,7 +60,8 @@ class ReleaseUpgradeTest {
                 .start();
         load = CompletableFuture.runAsync(() -> {
             while (!isLoadStopped) {
-                runReleasedCommand("load --rate 1000 --duration 15s --warmup 0s --set ramp_up=1s --set connection_count=3");
+                runReleasedCommand(
+                        "load --rate 1000 --duration 15s --warmup 0s --set ramp_up=1s --set connection_count=3");
             }
         });
     }
