@@ -13,12 +13,18 @@ from pathlib import Path
 
 JOB_TIMEOUT_SECONDS = 3600
 
-# The zone lab names its namespaces in /run/netns, so each job gets its own directory too.
-NAMESPACE_PREFIX = [
-    *("unshare", "--net", "--mount", "sh", "-c"),
-    'mkdir -p /run/netns && mount -t tmpfs tmpfs /run/netns && PATH=$PATH:/usr/sbin ip link set lo up && exec "$@"',
-    "sh",
-]
+# The zone lab names its namespaces in /run/netns, so each job gets its own directory too. Some tests need a local
+# address outside the loopback range; this one is reserved for documentation.
+NAMESPACE_SCRIPT = """
+mkdir -p /run/netns
+mount -t tmpfs tmpfs /run/netns
+PATH=$PATH:/usr/sbin ip -batch - <<END
+link set lo up
+address add 192.0.2.1/32 dev lo
+END
+exec "$@"
+"""
+NAMESPACE_PREFIX = ["unshare", "--net", "--mount", "sh", "-ec", NAMESPACE_SCRIPT, "sh"]
 
 
 @dataclass(frozen=True)

@@ -21,4 +21,4 @@ Only the last was built.
 - A job is a batch of classes of about 90 s, or one longer class. Recorded durations order the jobs, longest first.
 - Each job has a network namespace, which replaced the disjoint sets of ports. Without root the jobs run in series.
 - The compilation is unchecked. Error Prone and NullAway compile again in another directory, as one job beside the tests.
-- One job runs per three CPUs. Most long tests wait for a cluster, and their timeouts assume that it gets CPU time. No timeout or seed was changed.
+- One job runs per four CPUs. Most long tests wait for a cluster, and their timeouts assume that it gets CPU time. No timeout or seed was changed.
