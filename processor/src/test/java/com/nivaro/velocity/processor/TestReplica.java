@@ -126,11 +126,16 @@ public final class TestReplica implements AutoCloseable {
         requireEqualDigests();
     }
 
+    CheckpointCut beginCheckpoint() {
+        openCut = state.beginCheckpoint();
+        openCutIndex = log.size();
+        return openCut;
+    }
+
     /** Begins a checkpoint, or completes the one that has begun. */
     public void advanceCheckpoint() {
         if (openCut == null) {
-            openCut = state.beginCheckpoint();
-            openCutIndex = log.size();
+            beginCheckpoint();
             return;
         }
         CheckpointCut cut = openCut;
