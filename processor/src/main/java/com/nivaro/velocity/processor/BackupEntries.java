@@ -90,25 +90,13 @@ public final class BackupEntries {
             CommandType type = CommandType.read(entry);
             int length = entry.readVarInt();
             int start = entry.skipBytes(length);
-            if (type == CommandType.ACTIVATE_RULES
-                    || type == CommandType.REFLECTED_OFFSETS
-                    || completedStep.compareTo(getEndStep(type)) < 0) {
+            if (type.isInBackupAfter(completedStep)) {
                 type.writeCommand(entry.getArray(), start, length, filtered);
             } else {
                 CommandType.OMITTED.writeCommand(entry.getArray(), start, 0, filtered);
             }
         }
         return filtered.toByteArray();
-    }
-
-    /** Returns the step after which commands of {@code type} are omitted. A digest would reveal an omission. */
-    private static BackupStep getEndStep(CommandType type) {
-        return switch (type) {
-            case TRIM, DIGEST, LEGACY_DIGEST -> BackupStep.PREPARE;
-            case DELIVER, DELIVER_RUNS, SKIP_DELTAS -> BackupStep.END_DELIVERIES;
-            case BIND -> BackupStep.END_BINDINGS;
-            default -> BackupStep.END_WRITES;
-        };
     }
 
     private void closeChunk() {

@@ -6,6 +6,8 @@ import com.nivaro.velocity.processor.apply.BackfillBatch;
 import com.nivaro.velocity.processor.apply.EntryApplier;
 import com.nivaro.velocity.processor.apply.EventReplay;
 import com.nivaro.velocity.processor.apply.SchemaApplier;
+import com.nivaro.velocity.processor.apply.StreamAppliers;
+import com.nivaro.velocity.processor.command.CommandHandlers;
 import com.nivaro.velocity.processor.delta.Inbox;
 import com.nivaro.velocity.processor.delta.Outbox;
 import com.nivaro.velocity.processor.format.CommandType;
@@ -74,7 +76,8 @@ public final class PartitionState implements AutoCloseable {
         validator = new RequestValidator(partition, partitionCount, components);
         reads = new ReadRequests(validator, components);
         deltaEstimator = new DeltaEstimator(getSchema());
-        applier = new EntryApplier(components);
+        StreamAppliers streams = new StreamAppliers(components);
+        applier = new EntryApplier(components, streams, CommandHandlers.createHandlers(components, streams));
     }
 
     /** Returns the scans of the checkpoint's events that restore the windows which have no inputs. */
@@ -134,7 +137,7 @@ public final class PartitionState implements AutoCloseable {
         components.records().findRecords(keys, values);
     }
 
-    /** Applies the committed entry that fills {@code payload} from {@code offset}. Each command takes one offset. */
+    /** Applies the committed entry that fills {@code payload} from {@code offset}. */
     public void applyEntry(long epoch, byte[] payload, int offset, @Nullable AnswerSink sink) {
         Schema previous = getSchema();
         applier.applyEntry(epoch, payload, offset, sink);

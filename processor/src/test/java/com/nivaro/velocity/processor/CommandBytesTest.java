@@ -299,7 +299,8 @@ class CommandBytesTest {
         lines.add(
                 bytes.length <= MAX_LITERAL_BYTES
                         ? "%s: [%s]".formatted(name, HexFormat.of().formatHex(bytes))
-                        : "%s: %s bytes with CRC32C %08x".formatted(name, bytes.length, checksum.getValue()));
+                        : "%s: %s bytes with CRC32C %s"
+                                .formatted(name, bytes.length, HexFormat.of().toHexDigits((int) checksum.getValue())));
     }
 
     private void writeRequest(FrameType type, byte[] body, ByteWriter entry) {

@@ -169,7 +169,7 @@ class DecisionRulesTest {
                 long startBytes = threads.getCurrentThreadAllocatedBytes();
                 event.loadFields(fields, 0, 0);
                 KeyStateRecord.loadFields(KeyStateRecord.EMPTY, state);
-                DecisionEvaluator.Verdict verdict = evaluator.evaluateDecision(body, MIDNIGHT, MIDNIGHT, false);
+                DecisionEvaluator.Verdict verdict = evaluator.evaluateDecision(body, MIDNIGHT, MIDNIGHT);
                 lowestBytes = Math.min(lowestBytes, threads.getCurrentThreadAllocatedBytes() - startBytes);
                 assertThat(verdict.isApproved()).isTrue();
             }

@@ -4,9 +4,11 @@ import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.expression.Member;
 import com.nivaro.velocity.processor.format.RecordExpiry;
+import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.schema.AggregateHistory;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.window.WindowStore;
+import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
@@ -284,6 +286,14 @@ public final class PartitionWindows implements AutoCloseable {
         int keyHeader = input.readVarInt();
         operation.inputKind = getInputKind(keyHeader);
         decodeKey(findWindowsIndex(streamId, keyHeader), input, operation);
+    }
+
+    /** Consumes the record key of an event, announces its primary key like {@link #decodeKey}, and returns its stream. */
+    public int decodePrimaryKey(ByteReader recordKey, WindowOperation operation) {
+        int streamId = RecordKeys.readStreamId(recordKey);
+        PackedText.skip(recordKey);
+        decodeKey(getWindowsIndex(streamId, 0), recordKey, operation);
+        return streamId;
     }
 
     /** Checks and consumes one window input from another node; see {@link KeyWindows#transcodeDelta}. */

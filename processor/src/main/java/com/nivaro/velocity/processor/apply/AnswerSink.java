@@ -1,7 +1,9 @@
 package com.nivaro.velocity.processor.apply;
 
+import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,4 +18,22 @@ public interface AnswerSink {
     void endAnswer();
 
     void refuse(ErrorCode code, String message);
+
+    /** Lets {@code writer} write one answer, if there is a sink and a client waits. */
+    static void writeAnswer(@Nullable AnswerSink sink, Consumer<ByteWriter> writer) {
+        ByteWriter answer = sink == null ? null : sink.beginAnswer();
+        if (sink != null && answer != null) {
+            writer.accept(answer);
+            sink.endAnswer();
+        }
+    }
+
+    static void writeEmptyAnswer(@Nullable AnswerSink sink) {
+        writeAnswer(sink, _ -> {});
+    }
+
+    /** Writes the answer of a decision from the value of its outcome record. */
+    static void writeOutcomeAnswer(@Nullable AnswerSink sink, byte[] outcome, boolean isReplayed) {
+        writeAnswer(sink, answer -> OutcomeRecord.writeOutcome(outcome, answer.writeBoolean(isReplayed)));
+    }
 }

@@ -14,23 +14,21 @@ import com.nivaro.velocity.processor.format.FeedRecord;
 import com.nivaro.velocity.processor.format.FieldValues;
 import com.nivaro.velocity.processor.format.KeyStateRecord;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
-import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.state.ApplyProgress;
 import com.nivaro.velocity.processor.state.KeyStateUpdates;
 import com.nivaro.velocity.processor.state.OutcomeFeed;
 import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.processor.state.RecentRecords;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the decisions of one stream, in one version of the schema. The updates, the outcome and its feed record take
- * effect in one command.
+ * effect in one command. Its protected methods are the steps in which release 0.1.0 differs.
  */
-final class DecisionApplier {
+public class DecisionApplier {
     private static final String LATE_EVENT_MESSAGE =
             "time is before the current window of an aggregate that the decision"
                     + " reads, or further behind the cluster time than its sliding window allows, so the event cannot be checked against its own period";
@@ -42,19 +40,17 @@ final class DecisionApplier {
     private final RecentRecords records;
     private final KeyStateUpdates updates;
     private final OutcomeFeed feed;
-    private final PartitionWindows windows;
     private final EventApplier events;
     private final DecisionEvaluator evaluator;
     private final FieldValues event;
     private final FieldValues updatedEvent;
     private final FieldValues state;
     private final AppendCommand append = new AppendCommand();
-    private final WindowOperation legacyKey = new WindowOperation();
     private final ByteReader reader = new ByteReader();
     private final ByteWriter outcome = new ByteWriter();
     private final ByteWriter scratch = new ByteWriter();
 
-    DecisionApplier(StreamDefinition stream, PartitionComponents components, EventApplier events) {
+    protected DecisionApplier(StreamDefinition stream, PartitionComponents components, EventApplier events) {
         this.events = events;
         this.components = components;
         streamId = stream.id();
@@ -63,7 +59,7 @@ final class DecisionApplier {
         records = components.records();
         updates = components.stateUpdates();
         feed = components.feed();
-        windows = components.windows();
+        PartitionWindows windows = components.windows();
         event = new FieldValues(stream.fields());
         updatedEvent = new FieldValues(stream.fields());
         state = new FieldValues(stream.stateFields());
@@ -72,13 +68,13 @@ final class DecisionApplier {
     }
 
     /** Applies the rest of a {@code CommandType#DECIDE} after {@code body}, and returns the value of the outcome record. */
-    byte[] applyDecision(DecisionBody body, ByteReader command, boolean isLegacy) {
+    public final byte[] applyDecision(DecisionBody body, ByteReader command) {
         loadState(body, command);
         if (!command.hasRemaining()) {
             Verdict verdict = body.hasEvent()
                     ? Verdict.decline(DecisionDefinition.EVENT_NOT_FOUND)
-                    : evaluator.evaluateDecision(body, 0, progress.getLogTime(), isLegacy);
-            return storeOutcome(body, verdict, null, isLegacy);
+                    : evaluateDecision(evaluator, body, 0, progress.getLogTime());
+            return storeOutcome(body, verdict, null);
         }
         byte[] eventKey = body.createEventKey();
         EventRecord record =
@@ -86,28 +82,23 @@ final class DecisionApplier {
         record.loadFields(event);
         Verdict verdict = record.isRejected()
                 ? Verdict.decline(DecisionDefinition.EVENT_REJECTED)
-                : evaluator.evaluateDecision(body, record.time(), progress.getLogTime(), isLegacy);
+                : evaluateDecision(evaluator, body, record.time(), progress.getLogTime());
         byte[] mutableFields = verdict.mutableFields();
         if (mutableFields == null) {
-            return storeOutcome(body, verdict, event, isLegacy);
+            return storeOutcome(body, verdict, event);
         }
         EventRecord updated = record.withMutableFields(mutableFields);
         records.putRecord(eventKey, updated.array());
-        if (!isLegacy) {
-            updates.addUpdate(eventKey, progress.getOffset(), updated.array());
-        }
+        recordEventUpdate(eventKey, updated.array());
         events.getAggregator().correctEvent(eventKey, updated, event, updated.loadFields(updatedEvent));
-        return storeOutcome(body, verdict, updatedEvent, isLegacy);
+        return storeOutcome(body, verdict, updatedEvent);
     }
 
     /** Applies the {@code CommandType#GUARDED_APPEND} from {@code start} to {@code end}; {@code key} is its primary key. */
     void applyGuardedAppend(byte[] payload, int start, int end, WindowOperation key, @Nullable AnswerSink sink) {
         int recordKeyEnd = key.keyOffset + key.keyLength;
         append.readHeader(
-                reader.wrap(payload, recordKeyEnd, end - recordKeyEnd),
-                false,
-                progress.getEntryTime(),
-                progress.getLogTime());
+                reader.wrap(payload, recordKeyEnd, end - recordKeyEnd), progress.getEntryTime(), progress.getLogTime());
         scratch.clear();
         DecisionBody.writeAppendPrefix(
                 new ByteReader(payload, start, recordKeyEnd - start), reader.readVarInt(), scratch);
@@ -115,31 +106,20 @@ final class DecisionApplier {
         scratch.writeBytes(payload, reader.skipBytes(parametersLength), parametersLength);
         DecisionBody body = DecisionBody.decode(scratch.toByteArray());
         loadState(body, reader);
-        applyGuard(body, start, key, reader, false, sink);
-    }
-
-    /** Applies the rest of a {@code CommandType#LEGACY_GUARDED_APPEND} after {@code body}. */
-    void applyLegacyGuardedAppend(DecisionBody body, ByteReader command, @Nullable AnswerSink sink) {
-        loadState(body, command);
-        int start = command.getOffset();
-        RecordKeys.readStreamId(command);
-        PackedText.skip(command);
-        windows.decodeKey(windows.getWindowsIndex(streamId, 0), command, legacyKey);
-        append.readHeader(command, true, progress.getEntryTime(), progress.getLogTime());
-        applyGuard(body, start, legacyKey, command, true, sink);
+        applyGuard(body, start, key, append, reader, sink);
     }
 
     /** The array of {@code fields} has the event's record key from {@code start}, which ends with {@code key}. */
-    private void applyGuard(
+    public final void applyGuard(
             DecisionBody body,
             int start,
             WindowOperation key,
+            AppendCommand header,
             ByteReader fields,
-            boolean isLegacy,
             @Nullable AnswerSink sink) {
         byte[] payload = fields.getArray();
         event.loadFields(payload, fields.getOffset(), fields.getRemaining());
-        Verdict verdict = evaluator.evaluateDecision(body, append.getTime(), progress.getLogTime(), isLegacy);
+        Verdict verdict = evaluateDecision(evaluator, body, header.getTime(), progress.getLogTime());
         if (evaluator.isEventTooLate()) {
             if (sink != null) {
                 sink.refuse(ErrorCode.INVALID_INPUT, LATE_EVENT_MESSAGE);
@@ -150,11 +130,11 @@ final class DecisionApplier {
         if (mutableFields != null) {
             event.overlayFields(mutableFields, 0, mutableFields.length);
         }
-        concludeDecision(body, verdict, event, isLegacy);
+        concludeDecision(body, verdict, event);
         boolean isRejected = !verdict.isApproved() && mutableFields == null;
         scratch.clear();
         EventRecord.writeGuardedHeader(
-                append,
+                header,
                 progress.getEpoch(),
                 progress.getOffset(),
                 progress.getLogTime(),
@@ -168,13 +148,13 @@ final class DecisionApplier {
                 start,
                 recordKeyEnd,
                 scratch.writeBytes(payload, fields.getOffset(), fields.getRemaining()),
-                isLegacy);
+                header.getTime());
 
         ByteWriter answer = sink == null ? null : sink.beginAnswer();
         if (answer != null) {
             CompactOutcome compact = CompactOutcome.decode(outcome.getArray(), 0);
             byte[] decisionId =
-                    compact.computeAppendDecisionId(streamName, payload, start, recordKeyEnd, append.getSentTime());
+                    compact.computeAppendDecisionId(streamName, payload, start, recordKeyEnd, header.getSentTime());
             compact.writeOutcome(
                     progress.getEpoch(),
                     progress.getOffset(),
@@ -183,28 +163,23 @@ final class DecisionApplier {
                     decisionId,
                     answer.writeBoolean(false));
         }
-        events.aggregateEvent(payload, start, key, append, isRejected ? null : event, answer);
+        events.aggregateEvent(payload, start, key, header, isRejected ? null : event, answer);
         if (sink != null && answer != null) {
             sink.endAnswer();
         }
     }
 
-    private void storeGuardedEvent(byte[] payload, int keyStart, int keyEnd, ByteWriter value, boolean isLegacy) {
+    private void storeGuardedEvent(byte[] payload, int keyStart, int keyEnd, ByteWriter value, long eventTime) {
         records.beginRecord(payload, keyStart, keyEnd - keyStart).writeBytes(value.getArray(), 0, value.getSize());
         records.endRecord();
         FeedRecord.writeEventPrefix(payload, keyStart, keyEnd, feed.beginOutcome(streamId))
                 .writeBytes(value.getArray(), 0, value.getSize());
-        if (isLegacy) {
-            feed.endOutcome(streamId);
-        } else {
-            feed.endExpiringOutcome(streamId, append.getTime());
-        }
+        endGuardedOutcome(feed, streamId, eventTime);
     }
 
     /** Stores the outcome of a decision on an event or a key, and returns the value of its record. */
-    private byte[] storeOutcome(
-            DecisionBody body, Verdict verdict, @Nullable FieldValues eventValues, boolean isLegacy) {
-        concludeDecision(body, verdict, eventValues, isLegacy);
+    private byte[] storeOutcome(DecisionBody body, Verdict verdict, @Nullable FieldValues eventValues) {
+        concludeDecision(body, verdict, eventValues);
         byte[] value = OutcomeRecord.encodeValue(
                 progress.getEpoch(),
                 progress.getOffset(),
@@ -219,8 +194,7 @@ final class DecisionApplier {
     }
 
     /** Stores the state after {@code verdict}, and leaves the {@link CompactOutcome} in {@link #outcome}. */
-    private void concludeDecision(
-            DecisionBody body, Verdict verdict, @Nullable FieldValues eventValues, boolean isLegacy) {
+    private void concludeDecision(DecisionBody body, Verdict verdict, @Nullable FieldValues eventValues) {
         byte[] updatedState = verdict.updatedState();
         if (updatedState != null) {
             byte[] stateKey = body.createStateKey();
@@ -232,14 +206,33 @@ final class DecisionApplier {
         CompactOutcome.write(
                 body,
                 verdict.reason(),
-                isLegacy ? null : evaluator.loadParameters(body),
+                loadOutcomeParameters(body),
                 eventValues,
                 state,
                 components.getSchema().hasNamedDecisionIds(streamId),
                 outcome);
     }
 
-    private void loadState(DecisionBody body, ByteReader command) {
+    protected Verdict evaluateDecision(DecisionEvaluator evaluator, DecisionBody body, long eventTime, long logTime) {
+        return evaluator.evaluateDecision(body, eventTime, logTime);
+    }
+
+    /** Returns the parameters that the outcome stores, or null for those of the request without their defaults. */
+    protected @Nullable FieldValues loadOutcomeParameters(DecisionBody body) {
+        return evaluator.loadParameters(body);
+    }
+
+    /** Makes the new value of an event visible to the decisions that were logged with an older one. */
+    protected void recordEventUpdate(byte[] eventKey, byte[] value) {
+        updates.addUpdate(eventKey, progress.getOffset(), value);
+    }
+
+    protected void endGuardedOutcome(OutcomeFeed feed, int streamId, long eventTime) {
+        feed.endExpiringOutcome(streamId, eventTime);
+    }
+
+    /** Consumes the snapshot of the key's state. */
+    public final void loadState(DecisionBody body, ByteReader command) {
         KeyStateRecord.loadFields(updates.resolveSnapshot(body, command), state);
     }
 }

@@ -16,7 +16,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the new events and the duplicates of one stream, in one version of the schema. It allocates nothing per event. */
-final class EventApplier {
+public final class EventApplier {
     private final ApplyProgress progress;
     private final RecentRecords records;
     private final KeyWindows primary;
@@ -40,22 +40,25 @@ final class EventApplier {
     }
 
     /** Applies the {@link AppendCommand} from {@code start} to {@code end}; {@code key} is its primary key. */
-    void applyAppend(
-            byte[] payload, int start, int end, WindowOperation key, boolean isLegacy, @Nullable AnswerSink sink) {
+    void applyAppend(byte[] payload, int start, int end, WindowOperation key, @Nullable AnswerSink sink) {
         int recordKeyEnd = key.keyOffset + key.keyLength;
         append.readHeader(
-                reader.wrap(payload, recordKeyEnd, end - recordKeyEnd),
-                isLegacy,
-                progress.getEntryTime(),
-                progress.getLogTime());
-        ByteWriter record = records.beginRecord(payload, start, recordKeyEnd - start);
-        EventRecord.writeHeader(append, progress.getEpoch(), progress.getOffset(), progress.getLogTime(), record);
-        record.writeBytes(payload, reader.getOffset(), reader.getRemaining());
+                reader.wrap(payload, recordKeyEnd, end - recordKeyEnd), progress.getEntryTime(), progress.getLogTime());
+        applyEvent(start, key, append, reader, sink);
+    }
+
+    /** Stores and aggregates a new event. The array of {@code fields} has its record key from {@code start}, which ends with {@code key}. */
+    public void applyEvent(
+            int start, WindowOperation key, AppendCommand header, ByteReader fields, @Nullable AnswerSink sink) {
+        byte[] payload = fields.getArray();
+        ByteWriter record = records.beginRecord(payload, start, key.keyOffset + key.keyLength - start);
+        EventRecord.writeHeader(header, progress.getEpoch(), progress.getOffset(), progress.getLogTime(), record);
+        record.writeBytes(payload, fields.getOffset(), fields.getRemaining());
         records.endRecord();
 
-        values.loadFields(payload, reader.getOffset(), reader.getRemaining());
+        values.loadFields(payload, fields.getOffset(), fields.getRemaining());
         ByteWriter answer = sink == null ? null : sink.beginAnswer();
-        aggregateEvent(payload, start, key, append, values, answer);
+        aggregateEvent(payload, start, key, header, values, answer);
         if (sink != null && answer != null) {
             sink.endAnswer();
         }
@@ -91,7 +94,7 @@ final class EventApplier {
     }
 
     /** Consumes the part of a {@code CommandType#DUPLICATE} that follows the stream. */
-    void writeDuplicateAnswer(ByteReader command, ByteWriter answer) {
+    public void writeDuplicateAnswer(ByteReader command, ByteWriter answer) {
         int keyOffset = command.getOffset();
         PackedText.skip(command);
         primary.loadTotals(command.getArray(), keyOffset, command.getOffset() - keyOffset, progress.getLogTime());

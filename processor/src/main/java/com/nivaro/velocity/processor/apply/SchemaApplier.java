@@ -30,7 +30,7 @@ public final class SchemaApplier {
     private final ApplyProgress progress;
     private final ByteWriter input = new ByteWriter();
 
-    SchemaApplier(PartitionComponents components) {
+    public SchemaApplier(PartitionComponents components) {
         this.components = components;
         windows = components.windows();
         progress = components.progress();
@@ -43,7 +43,7 @@ public final class SchemaApplier {
     }
 
     /** Applies a {@link CommandType#SCHEMA}. */
-    void applySchema(ByteReader command) {
+    public void applySchema(ByteReader command) {
         long version = command.readVarLong();
         Schema previous = windows.getSchema();
         Schema schema = previous.resolveSuccessor(SchemaSource.read(command));
@@ -91,7 +91,7 @@ public final class SchemaApplier {
     }
 
     /** Applies a {@link CommandType#BACKFILL}. Each column takes only the events that it lacks, so a repeat does nothing. */
-    void applyBackfill(ByteReader command) {
+    public void applyBackfill(ByteReader command) {
         StreamDefinition stream = windows.getSchema().getStreams().get(command.readVarInt());
         ScanPosition start = ScanPosition.read(command);
         Predicate<Coverage> continuesHere = coverage ->

@@ -62,7 +62,7 @@ public final class DecisionEvaluator {
     private final DecisionValues values;
     private final Evaluator evaluator;
     private final ByteWriter updatedFields = new ByteWriter();
-    private boolean isLegacy;
+    private boolean usesV010Rules;
     private boolean isEventTooLate;
 
     /** The caller loads {@code event}, unless the decision is on a key, and {@code state} before each evaluation. */
@@ -84,14 +84,23 @@ public final class DecisionEvaluator {
      * Leaves the loaded totals of the primary key undefined.
      *
      * @param eventTime ignored for a decision on a key
-     * @param isLegacyCommand whether release 0.1.0 logged the decision, which then gets the result that it had there
      */
-    public Verdict evaluateDecision(DecisionBody body, long eventTime, long logTime, boolean isLegacyCommand) {
+    public Verdict evaluateDecision(DecisionBody body, long eventTime, long logTime) {
+        usesV010Rules = false;
+        return evaluateRequest(body, eventTime, logTime);
+    }
+
+    /** Like {@link #evaluateDecision}, with the result that release 0.1.0 computed. */
+    public Verdict evaluateV010Decision(DecisionBody body, long eventTime, long logTime) {
+        usesV010Rules = true;
+        return evaluateRequest(body, eventTime, logTime);
+    }
+
+    private Verdict evaluateRequest(DecisionBody body, long eventTime, long logTime) {
         DecisionDefinition decision = stream.decisions().get(body.decisionId());
-        isLegacy = isLegacyCommand;
         isEventTooLate = false;
-        evaluator.setUsesStandardComparisons(rules.isActive() && !isLegacy);
-        values.loadRequest(body, eventTime, logTime, decision.target() == DecisionTarget.APPEND && !isLegacy);
+        evaluator.setUsesStandardComparisons(rules.isActive() && !usesV010Rules);
+        values.loadRequest(body, eventTime, logTime, decision.target() == DecisionTarget.APPEND && !usesV010Rules);
         return computeVerdict(decision);
     }
 
@@ -168,7 +177,7 @@ public final class DecisionEvaluator {
         if (evaluator.exceedsCostLimit(expression)) {
             throw new EvaluationException(DecisionDefinition.COST_LIMIT_EXCEEDED);
         }
-        long result = evaluator.evaluateExpression(expression, isLegacy);
+        long result = evaluator.evaluateExpression(expression, usesV010Rules);
         if (evaluator.hasFailed()) {
             isEventTooLate |= evaluator.hasReadExpiredMember();
             throw new EvaluationException(DecisionDefinition.EXPRESSION_ERROR);

@@ -1,6 +1,5 @@
 package com.nivaro.velocity.processor.delta;
 
-import com.nivaro.velocity.processor.format.FormatVersions;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
@@ -20,12 +19,16 @@ import com.nivaro.velocity.protocol.codec.MalformedDataException;
  * </pre>
  */
 public final class DeltaRun {
+    /** Loads the next run of a command's body into a view, as {@link #read} does. */
+    public interface Decoder {
+        DeltaRun readRun(DeltaRun view, ByteReader body);
+    }
+
     public static final int NO_CHECKSUM = 0;
 
     private static final int HAS_CHECKSUMS = DeltaType.MAX_CODE + 1;
     private static final int STARTS_TIMELINE = 2 * HAS_CHECKSUMS;
     private static final int COUNT_SHIFT = 4;
-    private static final int RELEASED_VERSION = 2;
 
     int source;
     DeltaType type = DeltaType.EVENT;
@@ -83,22 +86,23 @@ public final class DeltaRun {
         return readDeltas(reader, reader.readVarInt());
     }
 
-    /** Consumes the body of a {@code CommandType#DELIVER}, which release 0.1.0 logged. */
-    DeltaRun readReleased(ByteReader command) {
-        source = FormatVersions.readVersion(command, RELEASED_VERSION, "delta batch")
-                .readVarInt();
-        // The destination and the schema version.
-        command.readVarLong();
-        command.readVarLong();
+    /** Makes this a view of all remaining bytes of {@code deltas}: a run of any window inputs, without checksums. */
+    public DeltaRun wrapRun(
+            int source,
+            long previousSequence,
+            long lastSequence,
+            int deltaCount,
+            long sourceOffset,
+            ByteReader deltas) {
+        this.source = source;
+        this.previousSequence = previousSequence;
+        this.lastSequence = lastSequence;
+        this.deltaCount = deltaCount;
+        this.sourceOffset = sourceOffset;
         type = DeltaType.BACKFILL;
-        previousSequence = command.readVarLong();
-        long firstSequence = command.readVarLong();
-        deltaCount = command.readVarInt();
-        lastSequence = firstSequence + deltaCount - 1;
-        sourceOffset = command.readVarLong();
         previousChecksum = NO_CHECKSUM;
         checksum = NO_CHECKSUM;
-        return readDeltas(command, command.getRemaining());
+        return readDeltas(deltas, deltas.getRemaining());
     }
 
     boolean startsTimeline() {

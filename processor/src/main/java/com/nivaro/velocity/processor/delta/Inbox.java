@@ -117,9 +117,9 @@ public final class Inbox {
      * Marks the next run of a committed command as delivered, and wraps {@code deltas} around its new deltas, which the
      * caller must apply. Skips repeated runs and those that follow a gap, and returns false at the end of the command.
      */
-    public boolean acceptRun(CommandType type, ByteReader command, ByteReader deltas) {
+    public boolean acceptRun(DeltaRun.Decoder decoder, ByteReader command, ByteReader deltas) {
         while (command.hasRemaining()) {
-            int source = (type == CommandType.DELIVER ? run.readReleased(command) : run.read(command)).source;
+            int source = decoder.readRun(run, command).source;
             long deliveredSequence = sequenceBySource[source];
             if (run.previousSequence <= deliveredSequence && run.lastSequence > deliveredSequence) {
                 run.wrapDeltas(deltas);

@@ -6,7 +6,6 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 /**
  * The body of a {@link CommandType#APPEND}, and a reusable view of its time and flags. The body is the event's record
  * key, {@code signed} (time × 4 + flags) and the {@code fields} as sent. That time is relative to the time of the entry.
- * Release 0.1.0 logged the record key, {@code u8} flags, the absolute {@code var} time if flagged, and the fields.
  */
 public final class AppendCommand {
     public static final long NO_TIME = -1;
@@ -24,15 +23,16 @@ public final class AppendCommand {
     }
 
     /** Advances {@code body} from the end of the record key to the fields. An event without a time gets {@code logTime}. */
-    public void readHeader(ByteReader body, boolean isLegacy, long entryTime, long logTime) {
-        if (isLegacy) {
-            flags = body.readByte();
-            time = hasExplicitTime() ? body.readVarLong() : logTime;
-        } else {
-            long header = body.readSignedVarLong();
-            flags = (int) header;
-            time = hasExplicitTime() ? entryTime + (header >> FLAG_BITS) : logTime;
-        }
+    public void readHeader(ByteReader body, long entryTime, long logTime) {
+        long header = body.readSignedVarLong();
+        flags = (int) header;
+        time = hasExplicitTime() ? entryTime + (header >> FLAG_BITS) : logTime;
+    }
+
+    /** Loads the values of a header in another encoding. {@code sentTime} may be {@link #NO_TIME}. */
+    public void setHeader(long sentTime, boolean excludesCurrent, long logTime) {
+        flags = (sentTime == NO_TIME ? 0 : FLAG_HAS_TIME) | (excludesCurrent ? FLAG_EXCLUDE_CURRENT : 0);
+        time = hasExplicitTime() ? sentTime : logTime;
     }
 
     public long getTime() {

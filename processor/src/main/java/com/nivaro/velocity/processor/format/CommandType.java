@@ -1,148 +1,187 @@
 package com.nivaro.velocity.processor.format;
 
+import static com.nivaro.velocity.protocol.frame.BackupStep.END_BINDINGS;
+import static com.nivaro.velocity.protocol.frame.BackupStep.END_DELIVERIES;
+import static com.nivaro.velocity.protocol.frame.BackupStep.END_WRITES;
+import static com.nivaro.velocity.protocol.frame.BackupStep.PREPARE;
+
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.BackupStep;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The commands of a log entry. A command is a {@code u8} code, a {@code var} length and a body, in the encodings of
  * {@code docs/internals/protocol.md}. Codes and bodies are stored in the log: to change a body, add a type.
+ *
+ * <p>A new command needs a constant here, and a case in {@code CommandHandlers}.
  */
 public enum CommandType {
     /** A new event; see {@link AppendCommand}. */
-    APPEND(14),
+    APPEND(14, Offset.NEXT, END_WRITES),
     /** An {@link #APPEND} in the format of release 0.1.0. */
-    LEGACY_APPEND(1),
+    V010_APPEND(1, Offset.NEXT, END_WRITES),
     /** A repeated event: {@code var} stream, {@code text} primary key, the original {@code position}. */
-    DUPLICATE(2),
+    DUPLICATE(2, Offset.NEXT, END_WRITES),
     /** A request without effect: {@code u8} error code, {@code string} message. */
-    REFUSE(3),
+    REFUSE(3, Offset.NEXT, END_WRITES),
     /** A new binding: {@code var} key length, the record's key, the record's value. */
-    BIND(4),
+    BIND(4, Offset.NEXT, END_BINDINGS),
     /** A repeated binding. The body is empty. */
-    REPEAT_BINDING(5),
+    REPEAT_BINDING(5, Offset.NEXT, END_WRITES),
     /** A repeated decision: the value of its outcome record. */
-    REPLAY_OUTCOME(7),
+    REPLAY_OUTCOME(7, Offset.NEXT, END_WRITES),
     /** The deltas of one source, as release 0.1.0 logged them. */
-    DELIVER(8),
+    V010_DELIVER(8, Offset.NEXT, END_DELIVERIES),
     /** Deltas of any sources: unless it is empty, the {@code var} base time of their events and a sequence of {@code DeltaRun}s. */
-    DELIVER_RUNS(60),
+    DELIVER_RUNS(60, Offset.NEXT, END_DELIVERIES),
     /** Pairs of {@code var} destination and {@code var} sequence number, up to which the outbox is discarded. */
-    TRIM(9),
+    TRIM(9, Offset.NEXT, PREPARE),
     /**
      * The {@code var} offset of an earlier digest command and the owner's {@code i64} digest at that offset. From feature
      * level 2, pairs of a {@code var} node and a sized batch of its {@code WindowProbes} follow.
      */
-    DIGEST(15),
+    DIGEST(15, Offset.NEXT, PREPARE),
     /** A {@link #DIGEST} of release 0.1.0, which computed another hash. It has no effect. */
-    LEGACY_DIGEST(10),
+    V010_DIGEST(10, Offset.NEXT, PREPARE),
     /** The {@code var} source and {@code var} sequence number up to which deltas were lost here and trimmed there. */
-    SKIP_DELTAS(11),
+    SKIP_DELTAS(11, Offset.NEXT, END_DELIVERIES),
     /**
      * From feature level 2: triples of a {@code var} source, sequence number and offset, through which that source has no
      * later delta for this partition. It takes no offset, because every other partition would then log that one.
      */
-    REFLECTED_OFFSETS(61),
+    REFLECTED_OFFSETS(61, Offset.NONE, null),
     /** A repeated event with {@code exclude_current}: the whole answer; see {@code FirstAnswers}. */
-    REPLAY_ANSWER(12),
+    REPLAY_ANSWER(12, Offset.NEXT, END_WRITES),
     /** A conflicting event that raises {@link EventRecord#conflictTime}: the sized record key, the record's value. */
-    RECORD_CONFLICT(13),
+    RECORD_CONFLICT(13, Offset.NEXT, END_WRITES),
 
     /** A {@link #DECIDE} that release 0.1.0 logged. It is evaluated under the rules of that release. */
-    LEGACY_DECIDE(30),
+    V010_DECIDE(30, Offset.NEXT, END_WRITES),
 
-    /** The same for a {@link #GUARDED_APPEND}: the sized decision body, a snapshot, and a {@link #LEGACY_APPEND}. */
-    LEGACY_GUARDED_APPEND(31),
+    /** The same for a {@link #GUARDED_APPEND}: the sized decision body, a snapshot, and a {@link #V010_APPEND}. */
+    V010_GUARDED_APPEND(31, Offset.NEXT, END_WRITES),
 
     /**
      * A new decision on an event or a key: the sized decision body, a snapshot of {@code KeyStateUpdates}, then the
      * event's record value unless there is none.
      */
-    DECIDE(33),
+    DECIDE(33, Offset.NEXT, END_WRITES),
 
     /**
      * A new event with a decision: the body of an {@link #APPEND}, with the {@code var} decision, its sized parameters and
      * a snapshot in front of the fields. It is refused when it is applied if the decision needs a window that no longer covers the event.
      */
-    GUARDED_APPEND(34),
+    GUARDED_APPEND(34, Offset.NEXT, END_WRITES),
 
     /** A repeated event with a decision: the sized outcome record, then the body of a {@link #DUPLICATE}. */
-    GUARDED_DUPLICATE(32),
+    GUARDED_DUPLICATE(32, Offset.NEXT, END_WRITES),
 
     /**
      * Sets log time, as the last command of its entry: the {@code var} time and, if that is earlier, each table's {@code
      * var} completion time. A later time pauses a {@code RetentionHorizon} that has no lag.
      */
-    TIME_STEP(20),
+    TIME_STEP(20, Offset.NEXT, END_WRITES),
 
     /**
      * From feature level 2, before a {@link #TIME_STEP}: the {@code var} lag of the {@code RetentionHorizon}, the {@code
      * var} cluster time, and whether the horizon goes back to that time.
      */
-    HORIZON_LAG(21),
+    HORIZON_LAG(21, Offset.NEXT, END_WRITES),
 
     /** From feature level 2: the aggregates of the later answers of this entry are incomplete. The body is empty. */
-    UNCERTAIN_TIME(22),
+    UNCERTAIN_TIME(22, Offset.NEXT, END_WRITES),
 
     /**
      * Activates the {@code EvaluationRules} of the second feature level. It is the first command of its entry, and takes no
      * offset and no answer. The body is empty.
      */
-    ACTIVATE_RULES(70),
+    ACTIVATE_RULES(70, Offset.NONE, null),
     /** The end of a restore from backup: the {@code var} time from which writes may be lost. */
-    RESTORE(40),
+    RESTORE(40, Offset.NEXT, END_WRITES),
 
     /** An operator's acceptance of that loss. The body is empty, or that time if the partition has lost its record of it. */
-    ACCEPT_RESTORE(41),
+    ACCEPT_RESTORE(41, Offset.NEXT, END_WRITES),
 
     /** Takes the position of a command that a restore leaves out, or fills an entry that only advances log time. The body is empty. */
-    OMITTED(42),
+    OMITTED(42, Offset.NEXT, END_WRITES),
 
     /** The first command after accepted data loss: the new timeline's id, and the {@code var} offset that was kept. */
-    FORK(43),
+    FORK(43, Offset.NEXT, END_WRITES),
 
     /** A {@link #FORK} that also moves to a random offset of its timeline, and tells every destination of deltas. */
-    START_TIMELINE(46),
+    START_TIMELINE(46, Offset.NEXT, END_WRITES),
 
     /**
      * From feature level 2, the last command of an owner that steps down with uncommitted entries: the list of each
      * stream's {@code var} number of outcomes before them. A {@link #START_TIMELINE} that follows directly inherits those.
      */
-    STEP_DOWN(48),
+    STEP_DOWN(48, Offset.NEXT, END_WRITES),
 
     /** Marks the aggregates of all secondary keys as incomplete until their windows have passed. The body is empty. */
-    MARK_INEXACT(47),
+    MARK_INEXACT(47, Offset.NEXT, END_WRITES),
 
     /** Follows {@link #RESTORE}: the id of the backup's cluster, and the {@code var} offset before any omitted write. */
-    FORK_CLUSTER(44),
+    FORK_CLUSTER(44, Offset.NEXT, END_WRITES),
 
     /** Answers with its position and the partition's timelines. The body is empty. */
-    MARK_HISTORY(45),
+    MARK_HISTORY(45, Offset.NEXT, END_WRITES),
 
     /** From feature level 2: raises the count of {@code DecisionFences}. The body is empty. */
-    FENCE_DECISIONS(35),
+    FENCE_DECISIONS(35, Offset.NEXT, END_WRITES),
     /** The next version of the schema: its {@code var} number and its source. */
-    SCHEMA(50),
+    SCHEMA(50, Offset.NEXT, END_WRITES),
     /**
      * Stored events for added columns: {@code var} stream, the {@link ScanPosition} at which the range starts, for each event
      * {@code true} and its sized key and value, {@code false}, the position at which it ends, and the {@code var}
      * number of events that count as progress.
      */
-    BACKFILL(51);
+    BACKFILL(51, Offset.NEXT, END_WRITES);
+
+    /** Which offset of its partition a command takes. */
+    private enum Offset {
+        NEXT,
+        NONE
+    }
 
     private static final @Nullable CommandType[] BY_CODE = new CommandType[256];
 
     static {
         for (CommandType type : values()) {
+            if (BY_CODE[type.code] != null) {
+                throw new IllegalStateException(
+                        "%s and %s both have code=%s".formatted(BY_CODE[type.code], type, type.code));
+            }
             BY_CODE[type.code] = type;
         }
     }
 
     private final int code;
+    private final boolean takesOffset;
+    private final @Nullable BackupStep backupEndStep;
 
-    CommandType(int code) {
+    /**
+     * @param backupEndStep the step after which a backup omits the command. That is {@code PREPARE} for a digest, which
+     *     would reveal an omission. It is null for a command without an offset, because {@link #OMITTED} takes one.
+     */
+    CommandType(int code, Offset offset, @Nullable BackupStep backupEndStep) {
         this.code = code;
+        takesOffset = offset == Offset.NEXT;
+        this.backupEndStep = backupEndStep;
+        if (!takesOffset && backupEndStep != null) {
+            throw new IllegalArgumentException(
+                    "command code=%s takes no offset, but has backupEndStep=%s".formatted(code, backupEndStep));
+        }
+    }
+
+    public boolean takesOffset() {
+        return takesOffset;
+    }
+
+    /** Returns whether a backup keeps this command if it was applied while {@code completedStep} was the last step. */
+    public boolean isInBackupAfter(BackupStep completedStep) {
+        return backupEndStep == null || completedStep.compareTo(backupEndStep) < 0;
     }
 
     public static CommandType read(ByteReader reader) {

@@ -13,6 +13,7 @@ public final class ApplyProgress {
     private long epoch;
     private long offset;
     private long logTime;
+    private long previousLogTime;
     private long entryTime;
     private boolean isTimeUncertain;
 
@@ -33,7 +34,13 @@ public final class ApplyProgress {
         return entryTime;
     }
 
+    /** Returns the log time before the entry being applied. */
+    public long getPreviousLogTime() {
+        return previousLogTime;
+    }
+
     public void advanceLogTime(long timeOfEntry) {
+        previousLogTime = logTime;
         entryTime = timeOfEntry;
         isTimeUncertain = false;
         logTime = Math.max(logTime, entryTime);

@@ -55,6 +55,12 @@ public record PartitionComponents(
         feed.setStreamCount(next.getStreams().size());
     }
 
+    /** Adds the records and window inputs of the applied commands to the digest and to the next checkpoint. */
+    public void flushOutput() {
+        records.flushRecords();
+        inputLog.flushInputs(progress.getLogTime());
+    }
+
     @Override
     public void close() {
         records.close();

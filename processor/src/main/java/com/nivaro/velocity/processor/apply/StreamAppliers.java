@@ -1,0 +1,36 @@
+package com.nivaro.velocity.processor.apply;
+
+import com.nivaro.velocity.processor.definition.StreamDefinition;
+import com.nivaro.velocity.processor.state.PartitionComponents;
+import java.util.List;
+
+/** The appliers of each stream, for the partition's current version of the schema. */
+public final class StreamAppliers {
+    private final PartitionComponents components;
+    private EventApplier[] eventsByStream = {};
+    private DecisionApplier[] decisionsByStream = {};
+
+    public StreamAppliers(PartitionComponents components) {
+        this.components = components;
+        followSchema();
+    }
+
+    public EventApplier getEventApplier(int streamId) {
+        return eventsByStream[streamId];
+    }
+
+    public DecisionApplier getDecisionApplier(int streamId) {
+        return decisionsByStream[streamId];
+    }
+
+    /** Must follow each change of the schema. */
+    public void followSchema() {
+        List<StreamDefinition> streams = components.getSchema().getStreams();
+        eventsByStream = streams.stream()
+                .map(stream -> new EventApplier(stream, components))
+                .toArray(EventApplier[]::new);
+        decisionsByStream = streams.stream()
+                .map(stream -> new DecisionApplier(stream, components, eventsByStream[stream.id()]))
+                .toArray(DecisionApplier[]::new);
+    }
+}

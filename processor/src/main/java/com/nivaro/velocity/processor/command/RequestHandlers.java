@@ -1,0 +1,76 @@
+package com.nivaro.velocity.processor.command;
+
+import com.nivaro.velocity.processor.apply.AnswerSink;
+import com.nivaro.velocity.processor.apply.StreamAppliers;
+import com.nivaro.velocity.processor.format.DecisionBody;
+import com.nivaro.velocity.processor.format.OutcomeRecord;
+import com.nivaro.velocity.processor.request.PreparedAppend;
+import com.nivaro.velocity.processor.state.PartitionComponents;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** The commands that answer a client's write, other than a new event. */
+record RequestHandlers(PartitionComponents components, StreamAppliers streams) {
+    void applyDuplicate(ByteReader body, @Nullable AnswerSink sink) {
+        AnswerSink.writeAnswer(sink, answer -> writeDuplicateAnswer(body, answer));
+    }
+
+    void applyGuardedDuplicate(ByteReader body, @Nullable AnswerSink sink) {
+        AnswerSink.writeAnswer(sink, answer -> {
+            OutcomeRecord.writeOutcome(body.readSizedBytes(), answer.writeBoolean(true));
+            writeDuplicateAnswer(body, answer);
+        });
+    }
+
+    void applyReplayedAnswer(ByteReader body, @Nullable AnswerSink sink) {
+        AnswerSink.writeAnswer(
+                sink, answer -> answer.writeBytes(body.getArray(), body.getOffset(), body.getRemaining()));
+    }
+
+    void applyConflict(ByteReader body, @Nullable AnswerSink sink) {
+        putRecord(body);
+        if (sink != null) {
+            sink.refuse(ErrorCode.IDENTITY_CONFLICT, PreparedAppend.CONFLICT_MESSAGE);
+        }
+    }
+
+    void applyRefusal(ByteReader body, @Nullable AnswerSink sink) {
+        if (sink != null) {
+            sink.refuse(ErrorCode.fromWireCode(body.readByte()), body.readString());
+        }
+    }
+
+    void applyBinding(ByteReader body, @Nullable AnswerSink sink) {
+        putRecord(body);
+        AnswerSink.writeAnswer(sink, answer -> writeBindingAnswer(true, answer));
+    }
+
+    void applyRepeatedBinding(ByteReader body, @Nullable AnswerSink sink) {
+        AnswerSink.writeAnswer(sink, answer -> writeBindingAnswer(false, answer));
+    }
+
+    void applyDecision(ByteReader body, @Nullable AnswerSink sink) {
+        DecisionBody decision = DecisionBody.decode(body.readSizedBytes());
+        byte[] outcome = streams.getDecisionApplier(decision.streamId()).applyDecision(decision, body);
+        AnswerSink.writeOutcomeAnswer(sink, outcome, false);
+    }
+
+    void applyReplayedOutcome(ByteReader body, @Nullable AnswerSink sink) {
+        AnswerSink.writeOutcomeAnswer(sink, body.readBytes(body.getRemaining()), true);
+    }
+
+    private void putRecord(ByteReader body) {
+        components.records().putRecord(body.readSizedBytes(), body.readBytes(body.getRemaining()));
+    }
+
+    private void writeDuplicateAnswer(ByteReader body, ByteWriter answer) {
+        streams.getEventApplier(body.readVarInt()).writeDuplicateAnswer(body, answer);
+    }
+
+    private void writeBindingAnswer(boolean isNew, ByteWriter answer) {
+        components.progress().writePosition(answer);
+        answer.writeBoolean(isNew);
+    }
+}
