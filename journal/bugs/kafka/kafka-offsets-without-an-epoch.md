@@ -12,7 +12,9 @@
 
 **Cost.** That assignment waits for the partition's leader.
 
-**Open.** A truncation between the last commit of 0.2.0 and the first start of its successor is still missed if the partition has grown past the offset again: that commit is the same as one after the truncation.
-Only reading every topic again at the upgrade would cover it. That was not built, because it repeats all dead letters and adds one for each expired event. `detectsATruncationBeforeItsFirstStartAtAnOffsetOfTheEarlierFormat` is expected to fail.
+**Commits of 0.2.0.** A truncation between the last of them and the first start of its successor was still missed if the partition had grown past the offset again: that commit is the same as one after the truncation.
+Reading every topic again would cover it, but repeats all dead letters and adds one for each expired event. Since 0.4.0 the connector stops at such a commit until the group is reset or `--trust-offsets` is given,
+which costs one run by an operator. It no longer reads that commit's marks. `stopsAtACommitOfTheEarlierFormatUntilAResetOrARunWithTrustedOffsets` failed before.
+An offset of 0.1.0 has no metadata, so it cannot be told from a reset, and is taken for one.
 
 **Elsewhere.** A group's start and a rewind to the earliest offset have no epoch either, but no record below them can be replaced.

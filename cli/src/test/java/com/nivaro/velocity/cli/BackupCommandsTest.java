@@ -58,7 +58,13 @@ final class BackupCommandsTest {
             }
             assertThat(runCommand(REFUND + " --idempotency-key r2", restored).getError())
                     .contains("restore_not_accepted", "velocity restore accept");
-            assertThat(runCommand("restore accept --json", restored).getJson().get("lost_since"))
+            assertThat(runCommand("restore accept", restored).getError())
+                    .contains("--schema FILE", "--schema-is-latest");
+            assertThat(runCommand(REFUND + " --idempotency-key r2", restored).getError())
+                    .contains("restore_not_accepted");
+            assertThat(runCommand("restore accept --schema-is-latest --json", restored)
+                            .getJson()
+                            .get("lost_since"))
                     .isEqualTo(backup.get("cut_time"));
             assertThat(runCommand(REFUND + " --idempotency-key r2", restored).getOutput())
                     .contains("exceeds_refundable_amount");

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
+import com.nivaro.velocity.testkit.cluster.LocalSecrets;
 import com.nivaro.velocity.testkit.os.Polling;
 import com.nivaro.velocity.testkit.os.Programs;
 import java.io.IOException;
@@ -21,6 +22,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -28,6 +31,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
@@ -230,6 +234,66 @@ final class KafkaConnectorTest {
         }
     }
 
+    @Test
+    void waitsForTheLatestSchemaAfterARestoreAndStopsAtCompaction() throws Exception {
+        LocalCluster cluster = new LocalCluster(directory.resolve("cluster"));
+        Path backups = directory.resolve("backups");
+        String schemaWithFee =
+                SCHEMA.replace("merchant: string,", "merchant: string, fee: {type: int, optional: true},");
+        try (KafkaBroker broker = KafkaBroker.startBroker(directory);
+                Admin admin = Admin.create(broker.createClientConfig(Map.of()));
+                KafkaProducer<String, String> producer = new KafkaProducer<>(
+                        broker.createClientConfig(Map.of()), new StringSerializer(), new StringSerializer())) {
+            runCommand(
+                            "cluster start --shards 1 --partitions 3 --schema " + writeSchema(SCHEMA),
+                            cluster.getDirectory())
+                    .getOutput();
+            admin.createTopics(List.of(new NewTopic("charges", 1, (short) 1), new NewTopic("dead", 1, (short) 1)))
+                    .all()
+                    .get();
+            sendRecord(producer, "first", createValue(0, 1));
+            Connector first = startConnector(broker);
+            waitUntil("the first commit", () -> first.sumMetric("lag_records") == 0);
+            first.stopGracefully();
+            assertThat(admin.listConsumerGroupOffsets("fraud")
+                            .partitionsToOffsetAndMetadata()
+                            .get())
+                    .hasSize(1);
+            runCommand("backup " + backups, cluster.getDirectory()).getOutput();
+            Path secretFile =
+                    Files.copy(new LocalSecrets(cluster.getDirectory()).getSecretFile(), directory.resolve("secret"));
+            cluster.deleteCluster();
+            runCommand("restore %s --shards 1 --secret-file %s".formatted(backups, secretFile), cluster.getDirectory())
+                    .getOutput();
+
+            // The group has never read a record with the field, so no commit shows that it is lost.
+            sendRecord(producer, "second", createValue(0, 1).replace("\"tags\"", "\"fee\": 30, \"tags\""));
+            Connector second = startConnector(broker);
+            waitUntil("a refused conversion", () -> second.sumMetric("retries_total") > 2);
+            assertThat(second.sumMetric("records_total")).isZero();
+            assertThat(second.logFile()).content().contains("waiting for `velocity restore accept`");
+            runCommand("restore accept --schema " + writeSchema(schemaWithFee), cluster.getDirectory())
+                    .getOutput();
+            waitUntil("the second commit", () -> second.sumMetric("lag_records") == 0);
+            assertThat(runCommand("get transactions card card-0 --event-id second", cluster.getDirectory())
+                            .getOutput())
+                    .contains("fee: 30");
+
+            admin.incrementalAlterConfigs(Map.of(
+                            new ConfigResource(ConfigResource.Type.TOPIC, "charges"),
+                            List.of(new AlterConfigOp(
+                                    new ConfigEntry("cleanup.policy", "compact,delete"), AlterConfigOp.OpType.SET))))
+                    .all()
+                    .get();
+            assertThat(second.process().waitFor(TIMEOUT)).isTrue();
+            assertThat(second.process().exitValue()).isOne();
+            assertThat(second.logFile()).content().contains("[charges] have cleanup.policy=compact");
+            sendRecord(producer, "third", createValue(0, 1));
+            Connector third = startConnector(broker, "--allow-compacted");
+            waitUntil("the third record", () -> third.sumMetric("records_total{outcome=\"applied\"") == 1);
+        }
+    }
+
     private Path writeSchema(String text) throws IOException {
         return Files.writeString(directory.resolve("schema.yaml"), text);
     }
@@ -313,7 +377,8 @@ final class KafkaConnectorTest {
         return client.read("transactions", "merchant", "m1").aggregates().getLong("count");
     }
 
-    private Connector startConnector(KafkaBroker broker) throws IOException {
+    /** The properties start with a byte order mark, and the group has a trailing space, as editors leave them. */
+    private Connector startConnector(KafkaBroker broker, String... options) throws IOException {
         Path propertiesFile = Files.writeString(
                 directory.resolve("client-%s.properties".formatted(connectors.size())),
                 broker
@@ -321,7 +386,7 @@ final class KafkaConnectorTest {
                         .entrySet()
                         .stream()
                         .map(Object::toString)
-                        .collect(Collectors.joining("\n")));
+                        .collect(Collectors.joining("\r\n", "\ufeffgroup.id=fraud \r\n", "")));
         int metricsPort = KafkaBroker.findFreePort();
         List<String> command = Programs.createJavaCommand(
                 List.of("-Xmx256m", "-XX:TieredStopAtLevel=1"), VelocityCommand.class.getName());
@@ -332,6 +397,7 @@ final class KafkaConnectorTest {
                 "--metrics-address=127.0.0.1:" + metricsPort,
                 "--kafka-properties=" + propertiesFile,
                 "--servers=" + new LocalCluster(directory.resolve("cluster")).getServers()));
+        command.addAll(List.of(options));
         Path logFile = directory.resolve("connector-%s.log".formatted(connectors.size()));
         connectors.add(new Connector(KafkaBroker.startProcess(command, logFile), metricsPort, logFile));
         return connectors.getLast();

@@ -21,6 +21,8 @@ import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.StaleMemberEpochException;
+import org.apache.kafka.common.errors.UnknownMemberIdException;
 
 /**
  * Moves records from a consumer to an {@link AppendPipeline}, and commits an offset only when every earlier record is
@@ -100,11 +102,15 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
             committer.commitNow();
             throw new IllegalStateException(gap);
         }
+        // With group.protocol=consumer, another thread can remove a lost partition from the consumer's own assignment.
+        Set<TopicPartition> assignment = status.assignment();
         if (isFull() || gap != null) {
-            consumer.pause(consumer.assignment());
+            consumer.pause(assignment);
         } else {
-            consumer.resume(
-                    consumer.paused().stream().filter(positions::isInitialized).toList());
+            consumer.resume(consumer.paused().stream()
+                    .filter(assignment::contains)
+                    .filter(positions::isInitialized)
+                    .toList());
         }
         Duration timeout = getPendingCount() > 0 || !progress.isChecked() ? BUSY_POLL_TIMEOUT : IDLE_POLL_TIMEOUT;
         while (pollConsumer(timeout) && converter.canExtendBatch()) {
@@ -206,8 +212,8 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
             ConsumerRecords<byte[], byte[]> records = consumer.poll(timeout);
             converter.addRecords(records);
             return !records.isEmpty();
-        } catch (NoOffsetForPartitionException _) {
-            // Only a partition that is not initialized has no position.
+        } catch (NoOffsetForPartitionException | UnknownMemberIdException | StaleMemberEpochException _) {
+            // Only a partition that is not initialized has no position, which a fenced member cannot look up.
             return false;
         } catch (OffsetOutOfRangeException failure) {
             if (positions.handleOffsetOutOfRange(failure)) {

@@ -19,6 +19,8 @@ import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.StaleMemberEpochException;
+import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,11 +95,10 @@ final class ConsumerPositions {
         Map<String, Integer> partitionCounts = new HashMap<>();
         Map<String, String> topicIds;
         Map<TopicPartition, OffsetAndMetadata> committed;
-        Collection<OffsetAndMetadata> groupCommits;
         Map<TopicPartition, Long> earliestOffsets;
         try {
             // The ids come first, so that a topic that is replaced afterwards fails the check before a commit.
-            topicIds = TopicAdmin.getResult(admin.readTopicIds(partitions));
+            topicIds = TopicAdmin.getResult(admin.checkTopics(partitions));
             Set<TopicPartition> allPartitions = new HashSet<>(partitions);
             for (String topic : consumer.subscription()) {
                 List<PartitionInfo> infos = consumer.partitionsFor(topic, LOOKUP_TIMEOUT);
@@ -105,17 +106,18 @@ final class ConsumerPositions {
                 partitionCounts.put(topic, infos.size());
             }
             committed = addLeaderEpochs(partitions, consumer.committed(allPartitions, LOOKUP_TIMEOUT));
-            groupCommits = TopicAdmin.getResult(admin.readGroupCommits()).values();
             earliestOffsets = consumer.beginningOffsets(
                     allPartitions.stream()
                             .filter(partition ->
                                     committed.get(partition) == null && topicIds.containsKey(partition.topic()))
                             .toList(),
                     LOOKUP_TIMEOUT);
-        } catch (RetriableException failure) {
+        } catch (RetriableException | UnknownMemberIdException | StaleMemberEpochException failure) {
+            // With group.protocol=consumer, the lookup of a member that has been fenced fails until it has rejoined.
             scheduleLookup(failure);
             return false;
         }
+        partitions.forEach(partition -> requireCurrentFormat(partition, committed.get(partition)));
         Map<String, TopicStart> earlierStarts = new HashMap<>();
         for (Map.Entry<String, String> topic : topicIds.entrySet()) {
             List<TopicPartition> topicPartitions = IntStream.range(0, partitionCounts.getOrDefault(topic.getKey(), 0))
@@ -124,7 +126,7 @@ final class ConsumerPositions {
             TopicStart proposed = new TopicStart(
                     topic.getValue(),
                     System.currentTimeMillis(),
-                    progress.computeStartColumns(committed.values(), groupCommits, converter.getFormat()),
+                    progress.computeStartColumns(committed.values(), converter.getFormat()),
                     topicPartitions.stream()
                             .map(partition -> earliestOffsets.getOrDefault(partition, 0L))
                             .toList());
@@ -160,7 +162,6 @@ final class ConsumerPositions {
                 progress.setColumnsIfAbsent(partition, earlierStart.columns());
             }
         }
-        progress.inheritLostColumns(partitions, groupCommits, converter.getFormat());
         uninitializedPartitions.clear();
         restartReplacedTopics(topicIds);
         return true;
@@ -250,7 +251,17 @@ final class ConsumerPositions {
         return registered;
     }
 
-    /** Gives the offsets of {@code partitions} that 0.2.0 or a reset has committed the epoch that reveals a later truncation. */
+    private void requireCurrentFormat(TopicPartition partition, @Nullable OffsetAndMetadata commit) {
+        if (commit != null && ResumePoints.isV020Format(commit) && !progress.trustsOffsets()) {
+            throw new IllegalStateException(
+                    ("release 0.2.0 has committed the group's offset in %s, which therefore cannot show whether records are missing below it."
+                                    + " If the topic has been truncated or replaced, or the cluster has been restored or has lost data, reset the group to a time before that"
+                                    + " (kafka-consumer-groups.sh --reset-offsets --to-datetime). Otherwise run the connector once with --trust-offsets")
+                            .formatted(partition));
+        }
+    }
+
+    /** Gives the offsets of {@code partitions} that lack one, as after a reset, the epoch that reveals a later truncation. */
     private Map<TopicPartition, OffsetAndMetadata> addLeaderEpochs(
             Set<TopicPartition> partitions, Map<TopicPartition, OffsetAndMetadata> committed) {
         List<TopicPartition> partitionsWithoutEpoch = partitions.stream()
@@ -307,7 +318,7 @@ final class ConsumerPositions {
     private OffsetAndMetadata createStart(TopicPartition partition, String topicId, long earliestOffset) {
         if (earliestOffset > 0) {
             log.writeLine(
-                    "the group has no offset for %s, and starts at %s because Kafka has deleted the earlier records; if the group is not new and has not run since `velocity upgrade finalize`, its offsets have expired (offsets.retention.minutes) or were deleted with an earlier topic of that name, and records may be lost"
+                    "the group has no offset for %s, and starts at %s because Kafka has deleted the earlier records; if the group is not new, its offsets have expired (offsets.retention.minutes) or were deleted with an earlier topic of that name, and records may be lost"
                             .formatted(partition, earliestOffset));
         }
         return ResumePoints.createStart(topicId, earliestOffset).createCommit();
@@ -320,7 +331,7 @@ final class ConsumerPositions {
     }
 
     private static String describeUnknownColumns(String topic, VelocityException refusal) {
-        return ("the group's offsets in topic %s do not record its fields, and it is not registered: %s. Apply the latest schema with `velocity schema apply`. If the offsets were reset or are from release 0.1.0,"
+        return ("the group's offsets in topic %s do not record its fields, and it is not registered: %s. Apply the latest schema with `velocity schema apply`. Unless no record is missing,"
                         + " reset the group to a time before any lost interval (kafka-consumer-groups.sh --reset-offsets --to-datetime). Then run the connector once with --trust-offsets")
                 .formatted(topic, refusal.getMessage());
     }

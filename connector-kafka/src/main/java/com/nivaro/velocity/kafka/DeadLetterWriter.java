@@ -26,6 +26,7 @@ final class DeadLetterWriter {
 
     private final Producer<byte[], byte[]> producer;
     private final String topic;
+    private final boolean isCompacted;
     private final ArrayDeque<DeadLetter> pendingLetters = new ArrayDeque<>();
     private long pendingBytes;
 
@@ -35,7 +36,9 @@ final class DeadLetterWriter {
     private record DeadLetter(
             ConsumerRecord<byte[], byte[]> record, VelocityException cause, Future<RecordMetadata> result) {}
 
-    DeadLetterWriter(Producer<byte[], byte[]> producer, String topic) {
+    /** With {@code isCompacted}, each letter gets a key of its own, so that no later one replaces it. */
+    DeadLetterWriter(Producer<byte[], byte[]> producer, String topic, boolean isCompacted) {
+        this.isCompacted = isCompacted;
         this.producer = producer;
         this.topic = topic;
     }
@@ -106,7 +109,7 @@ final class DeadLetterWriter {
     private Future<RecordMetadata> sendLetter(
             ConsumerRecord<byte[], byte[]> record, VelocityException cause, boolean hasPayload) {
         byte[] key = hasPayload ? record.key() : null;
-        if (key == null && requiresKey) {
+        if (isCompacted || (key == null && requiresKey)) {
             key = "%s-%s@%s"
                     .formatted(record.topic(), record.partition(), record.offset())
                     .getBytes(UTF_8);
@@ -121,6 +124,8 @@ final class DeadLetterWriter {
                 : new ProducerRecord<>(topic, key, new byte[0]);
         if (!hasPayload) {
             addHeader(letter, "velocity.payload.omitted", "true");
+        } else if (isCompacted && record.key() != null) {
+            letter.headers().add("velocity.source.key", record.key());
         }
         addHeader(letter, "velocity.error.code", cause.getCode().getExternalName());
         addHeader(letter, "velocity.error.message", String.valueOf(cause.getMessage()));

@@ -4,6 +4,7 @@ import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.Lineage;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.SchemaAcceptance;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,9 @@ interface Destination {
 
     /** See {@link VelocityClient#refreshSchemaAsync}. */
     CompletableFuture<SchemaDescriptor> refreshSchema();
+
+    /** Returns the value of the {@link SchemaAcceptance}, or fails with {@code NOT_FOUND} if the cluster needs one. */
+    CompletableFuture<Long> readAcceptedLossCount();
 
     /** Returns the version of {@link VelocityClient#getSchema}, which an accepted data loss can lower. */
     long getSchemaVersion();
@@ -40,6 +44,12 @@ interface Destination {
         @Override
         public CompletableFuture<SchemaDescriptor> refreshSchema() {
             return client.refreshSchemaAsync(SCHEMA_TIMEOUT);
+        }
+
+        @Override
+        public CompletableFuture<Long> readAcceptedLossCount() {
+            return client.registerSourceAsync(name, SchemaAcceptance.SOURCE_NAME, SchemaAcceptance.INITIAL_VALUE, false)
+                    .thenApply(Long::valueOf);
         }
 
         @Override

@@ -24,21 +24,15 @@ import org.jspecify.annotations.Nullable;
  * loss can have moved behind them. See journal/design/kafka-resume.md.
  */
 final class GroupProgress {
-    private static final String OTHER_TOPICS_ADVICE =
-            ", as well as the group's other connectors, and delete the group's offsets in any topic that it no longer reads";
-
     private final boolean trustsOffsets;
     private final Map<TopicPartition, ResumePoints> pointsByPartition = new HashMap<>();
     private final Set<TopicPartition> uncheckedPartitions = new HashSet<>();
 
-    /** The offsets that release 0.1.0 or an operator has committed, which have no mark. */
+    /** The offsets that have no mark, such as those of a reset. */
     private final Map<TopicPartition, OffsetAndMetadata> unmarkedOffsets = new HashMap<>();
 
     /** The records below these offsets were converted with a lower schema version than the group has used before. */
     private final Map<TopicPartition, Long> lostVersionEndOffsets = new HashMap<>();
-
-    /** Never committed, or the connectors of two subscriptions would undo each other's runs with trusted offsets. */
-    private final Map<TopicPartition, ColumnDigest> lostColumnsByPartition = new HashMap<>();
 
     /** The union of {@link ColumnDigest#verifiedColumns} of every partition that has been assigned since the last loss. */
     private BigInteger verifiedColumns = BigInteger.ZERO;
@@ -96,41 +90,15 @@ final class GroupProgress {
         points.setColumns(Objects.requireNonNullElse(points.findColumns(), columns));
     }
 
-    /**
-     * Makes {@link #recordColumns} check {@code partitions} against the columns in {@code groupCommits} if
-     * {@code format} lacks any of them. The commits of other subscriptions affect nothing else.
-     */
-    void inheritLostColumns(
-            Set<TopicPartition> partitions, Collection<OffsetAndMetadata> groupCommits, EventFormat format) {
-        for (TopicPartition partition : partitions) {
-            ResumePoints points = Objects.requireNonNull(pointsByPartition.get(partition));
-            ColumnDigest own = Objects.requireNonNullElseGet(points.findColumns(), () -> createDigest(format));
-            ColumnDigest merged = addLostColumns(own, groupCommits, format);
-            lostColumnsByPartition.compute(partition, (_, _) -> merged.equals(own) ? null : merged);
-        }
-    }
-
     /** Returns the columns for a {@link TopicStart}. Trusted offsets drop the fields and versions that {@code format} lacks. */
-    ColumnDigest computeStartColumns(
-            Collection<OffsetAndMetadata> commits, Collection<OffsetAndMetadata> groupCommits, EventFormat format) {
+    ColumnDigest computeStartColumns(Collection<OffsetAndMetadata> commits, EventFormat format) {
         ColumnDigest merged = mergeColumns(commits, format);
-        return trustsOffsets
-                ? createDigest(format).inheritHistory(merged, false)
-                : addLostColumns(merged, groupCommits, format);
+        return trustsOffsets ? createDigest(format).inheritHistory(merged, false) : merged;
     }
 
-    /** Returns whether any of {@code commits} records columns of the stream. Those of 0.2.0 and of a reset do not. */
+    /** Returns whether any of {@code commits} records columns of the stream. Those of a reset do not. */
     static boolean hasColumns(Collection<OffsetAndMetadata> commits, EventFormat format) {
         return findNewestColumns(commits, format).isPresent();
-    }
-
-    private ColumnDigest addLostColumns(
-            ColumnDigest own, Collection<OffsetAndMetadata> groupCommits, EventFormat format) {
-        return findNewestColumns(groupCommits, format)
-                .filter(newest ->
-                        !trustsOffsets && newest.isNewerThan(format) && newest.columnCount() >= own.columnCount())
-                .map(newest -> newest.inheritHistory(own, true))
-                .orElse(own);
     }
 
     /** Returns the newest columns in {@code commits}, none of them verified. A new group has those of {@code format}. */
@@ -172,7 +140,6 @@ final class GroupProgress {
 
     void removePartitions(Collection<TopicPartition> partitions) {
         pointsByPartition.keySet().removeAll(partitions);
-        lostColumnsByPartition.keySet().removeAll(partitions);
         uncheckedPartitions.removeAll(partitions);
         unmarkedOffsets.keySet().removeAll(partitions);
     }
@@ -200,18 +167,6 @@ final class GroupProgress {
             return start;
         });
         return rewindOffsets;
-    }
-
-    /** Throws {@link IllegalStateException} if {@code lineage} lacks records that the group has read with unknown columns. */
-    void requireColumnsOfLostRecords(Lineage lineage) {
-        pointsByPartition.forEach((partition, points) -> {
-            if (!trustsOffsets && points.findColumns() == null && points.hasLostPoints(lineage)) {
-                throw new IllegalStateException(
-                        ("the cluster was restored from a backup, has accepted data loss or is another cluster, and release 0.2.0 has not recorded with which fields the group has read %s;"
-                                        + " apply the latest schema with `velocity schema apply`, and run the connector once with --trust-offsets to read the lost records again")
-                                .formatted(partition));
-            }
-        });
     }
 
     /**
@@ -271,26 +226,22 @@ final class GroupProgress {
         ColumnDigest current = ColumnDigest.fromColumns(streamName, columnNames, schemaVersion);
         pointsByPartition.forEach((partition, points) -> {
             ColumnDigest stored = points.findColumns();
-            ColumnDigest inherited = lostColumnsByPartition.getOrDefault(partition, current);
-            ColumnDigest missing = Stream.of(Objects.requireNonNullElse(stored, current), inherited)
-                    .filter(columns -> columns.namesChecksum() != current.namesChecksum()
-                            && columns.hasColumnsMissingFrom(streamName, columnNames))
-                    .findFirst()
-                    .orElse(null);
-            if (trustsOffsets || missing == null) {
+            if (trustsOffsets
+                    || stored == null
+                    || stored.namesChecksum() == current.namesChecksum()
+                    || !stored.hasColumnsMissingFrom(streamName, columnNames)) {
                 ColumnDigest next = stored == null ? current : current.inheritHistory(stored, !trustsOffsets);
                 points.setColumns(next);
                 verifiedColumns = verifiedColumns.or(next.verifiedColumns());
                 OffsetAndMetadata end = nextOffsets.get(partition);
-                if (end != null && Math.max(next.schemaVersion(), inherited.schemaVersion()) > schemaVersion) {
+                if (end != null && next.schemaVersion() > schemaVersion) {
                     lostVersionEndOffsets.put(partition, end.offset());
                 }
             } else if (nextOffsets.containsKey(partition)) {
                 throw new IllegalStateException(
                         ("the group has read %s with %s columns of stream %s, which differ from the cluster's, %s, because a restore has lost schema versions;"
-                                        + " add the lost fields with `velocity schema apply`, and start the connector again. If none is missing, or to drop them, run it once with --trust-offsets"
-                                        + OTHER_TOPICS_ADVICE)
-                                .formatted(partition, missing.columnCount(), streamName, columnNames));
+                                        + " add the lost fields with `velocity schema apply`, and start the connector again. If none is missing, or to drop them, run all of the group's connectors once with --trust-offsets")
+                                .formatted(partition, stored.columnCount(), streamName, columnNames));
             }
         });
         updateStoredMasks(verifiedColumns::or);
@@ -326,8 +277,7 @@ final class GroupProgress {
         if (hasVersionDecreased || offset < lostVersionEndOffsets.getOrDefault(partition, 0L)) {
             throw new IllegalStateException(
                     ("record %s@%s: %s. The group has read with a higher schema version than the cluster has, as after a restore;"
-                                    + " run `velocity schema apply` with the latest schema, and start the connector again. If the cluster has that schema, run it once with --trust-offsets"
-                                    + OTHER_TOPICS_ADVICE)
+                                    + " run `velocity schema apply` with the latest schema, and start the connector again. If the cluster has that schema, run all of the group's connectors once with --trust-offsets")
                             .formatted(partition, offset, rejection.getMessage()));
         }
     }

@@ -15,6 +15,7 @@ import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /** Opens the Kafka clients and the metrics server of one connector, runs its {@link ConsumerLoop} and closes them. */
@@ -25,14 +26,16 @@ public record KafkaConnector(ConnectorOptions options, RecordMapping mapping, Co
     /** Runs on the calling thread until {@code isStopRequested}, and returns after the last offset commit. */
     public IngestCounts runConnector(VelocityClient client, BooleanSupplier isStopRequested)
             throws IOException, InterruptedException {
+        List<String> unknownProperties = options.listUnknownProperties();
+        if (!unknownProperties.isEmpty()) {
+            log.writeLine("Kafka's clients do not know the properties %s of --kafka-properties; check their spelling"
+                    .formatted(unknownProperties));
+        }
         try {
             Admin admin = Admin.create(options.createClientConfig());
             try {
                 requireTopics(admin);
-                return consumeRecords(
-                        admin,
-                        new Destination.ClusterStream(client, mapping.getStreamName(), options.groupId()),
-                        isStopRequested);
+                return consumeRecords(admin, client, isStopRequested);
             } finally {
                 admin.close(Duration.ZERO);
             }
@@ -41,23 +44,27 @@ public record KafkaConnector(ConnectorOptions options, RecordMapping mapping, Co
         }
     }
 
-    private IngestCounts consumeRecords(Admin admin, Destination destination, BooleanSupplier isStopRequested)
+    private IngestCounts consumeRecords(Admin admin, VelocityClient client, BooleanSupplier isStopRequested)
             throws IOException {
         try (KafkaProducer<byte[], byte[]> producer = new KafkaProducer<>(options.createProducerConfig());
                 KafkaConsumer<byte[], byte[]> consumer = new KafkaConsumer<>(options.createConsumerConfig())) {
+            String groupId = consumer.groupMetadata().groupId();
+            TopicAdmin brokers = new TopicAdmin.Brokers(admin, options.allowsCompactedTopics());
+            List<String> compactedTopics = TopicAdmin.getResult(
+                    brokers.listCompactedTopics(List.of(new TopicPartition(options.deadLetterTopic(), 0))));
             ConsumerLoop loop = new ConsumerLoop(
                     consumer,
-                    new TopicAdmin.Brokers(admin, options.groupId()),
-                    new DeadLetterWriter(producer, options.deadLetterTopic()),
+                    brokers,
+                    new DeadLetterWriter(producer, options.deadLetterTopic(), !compactedTopics.isEmpty()),
                     mapping,
-                    destination,
+                    new Destination.ClusterStream(client, mapping.getStreamName(), groupId),
                     new GroupProgress(options.trustsOffsets()),
                     DRAIN_TIMEOUT,
                     log);
             InetSocketAddress metricsAddress = options.metricsAddress();
             try (HTTPServer _ = metricsAddress == null
                     ? null
-                    : new ConnectorMetrics(admin, options.groupId(), loop::getStatus).startServer(metricsAddress)) {
+                    : new ConnectorMetrics(admin, groupId, loop::getStatus).startServer(metricsAddress)) {
                 consumer.subscribe(options.topics(), loop);
                 BooleanSupplier isDone =
                         () -> isStopRequested.getAsBoolean() || (options.stopsAtEnd() && loop.isAtEnd());

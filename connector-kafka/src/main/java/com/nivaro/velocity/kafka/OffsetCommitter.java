@@ -17,7 +17,7 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Marks the cluster's history after the completed records, checks that their topics have not been replaced, and commits
+ * Marks the cluster's history after the completed records, checks that their topics are neither replaced nor compacted, and commits
  * their offsets together with that mark.
  */
 final class OffsetCommitter {
@@ -80,7 +80,7 @@ final class OffsetCommitter {
                     || nowNanos - lastMarkNanos >= IDLE_MARK_INTERVAL.toNanos()) {
                 lastMarkNanos = nowNanos;
                 pendingMark = new PendingMark(
-                        offsets, destination.markHistory(), admin.readTopicIds(progress.getPartitions()));
+                        offsets, destination.markHistory(), admin.checkTopics(progress.getPartitions()));
             }
         }
         PendingMark mark = pendingMark;
@@ -107,7 +107,7 @@ final class OffsetCommitter {
     void commitNow() {
         Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(completedOffsets.get());
         pendingMark = null;
-        if (!checkTopicIds(admin.readTopicIds(progress.getPartitions()), offsets)) {
+        if (!checkTopicIds(admin.checkTopics(progress.getPartitions()), offsets)) {
             return;
         }
         if (progress.isBehind(offsets)) {
@@ -142,7 +142,6 @@ final class OffsetCommitter {
         if (lineage.isCompletedExceptionally()) {
             retries.recordFailure(lineage.exceptionNow());
         } else {
-            progress.requireColumnsOfLostRecords(lineage.resultNow());
             positions.rewindAfterDataLoss(progress.applyHistory(lineage.resultNow(), offsets));
         }
     }

@@ -3,12 +3,15 @@ package com.nivaro.velocity.kafka;
 import com.nivaro.velocity.ingest.AppendPipeline;
 import com.nivaro.velocity.ingest.EventFormat;
 import com.nivaro.velocity.ingest.RetryPolicy;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -26,6 +29,7 @@ final class RecordConverter {
     private static final int SOURCE_CHECK_RECORD_COUNT = 1_000;
 
     private final Destination destination;
+    private final LatestSchemaReader schemas;
     private final AppendPipeline<ConsumerRecord<byte[], byte[]>> pipeline;
     private final OffsetTracker offsets;
     private final GroupProgress progress;
@@ -33,6 +37,7 @@ final class RecordConverter {
     private final ConnectorLog log;
     private final ArrayDeque<Batch> batches = new ArrayDeque<>();
     private final AddedColumnCheck addedColumns;
+    private final Set<String> loggedMemberNames = new HashSet<>();
     private RecordBatch openBatch = new RecordBatch();
     private RecordMapping mapping;
 
@@ -61,6 +66,7 @@ final class RecordConverter {
         this.progress = progress;
         this.retries = retries;
         this.log = log;
+        schemas = new LatestSchemaReader(destination);
         addedColumns = new AddedColumnCheck(progress);
     }
 
@@ -86,7 +92,7 @@ final class RecordConverter {
     /** Asks the cluster to confirm the schema for the records that have been added since the last call. */
     void closeBatch() {
         if (!openBatch.isEmpty()) {
-            batches.add(new Batch(openBatch, destination.refreshSchema()));
+            batches.add(new Batch(openBatch, schemas.readSchema()));
             openBatch = new RecordBatch();
         }
     }
@@ -113,8 +119,8 @@ final class RecordConverter {
                 && !isWaitingForProbe()) {
             if (batches.getFirst().schema().isCompletedExceptionally()) {
                 if (retries.isRetryDue()) {
-                    retries.recordFailure(batches.getFirst().schema().exceptionNow());
-                    batches.addFirst(new Batch(batches.remove().records(), destination.refreshSchema()));
+                    scheduleRetry(batches.getFirst().schema().exceptionNow());
+                    batches.addFirst(new Batch(batches.remove().records(), schemas.readSchema()));
                 }
                 return;
             }
@@ -127,6 +133,7 @@ final class RecordConverter {
                     batch.records().getNextOffsets());
             addedColumns.updateColumns(mapping);
             convertFirstBatch();
+            logIgnoredMembers();
             if (convertedCount >= SOURCE_CHECK_RECORD_COUNT) {
                 logUnseenSources();
             }
@@ -165,6 +172,23 @@ final class RecordConverter {
                 log.writeLine("none of %s records has %s; check --map, or end a rare source with '?'"
                         .formatted(convertedCount, sources));
             }
+        }
+    }
+
+    private void scheduleRetry(Throwable failure) {
+        if (failure instanceof VelocityException refusal && refusal.getCode() == ErrorCode.RESTORE_NOT_ACCEPTED) {
+            retries.scheduleRetry(String.valueOf(refusal.getMessage()));
+        } else {
+            retries.recordFailure(failure);
+        }
+    }
+
+    /** A misspelled optional field is otherwise dropped unnoticed. */
+    private void logIgnoredMembers() {
+        List<String> names =
+                mapping.streamIgnoredMembers().filter(loggedMemberNames::add).toList();
+        if (!names.isEmpty()) {
+            log.writeLine("ignoring the members %s, which are the source of no field".formatted(names));
         }
     }
 

@@ -5,6 +5,7 @@ import static com.nivaro.velocity.ingest.EventFormat.createInputError;
 
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.ingest.EventFormat;
+import com.nivaro.velocity.ingest.IntegerFormat;
 import com.nivaro.velocity.ingest.JsonMapping;
 import com.nivaro.velocity.ingest.SourcePath;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
@@ -98,12 +100,19 @@ public final class RecordMapping {
                 .toList();
     }
 
+    /** Returns the members that records have had so far, and that are the source of no column. */
+    Stream<String> streamIgnoredMembers() {
+        return Stream.concat(
+                valueMapping.getIgnoredPaths().stream().map(path -> "value." + path),
+                keyMapping.getIgnoredPaths().stream().map(path -> "key." + path));
+    }
+
     /** Throws {@code VelocityException} if the record is invalid. */
     Event createEvent(ConsumerRecord<byte[], byte[]> record) {
         return format.createEvent(readValues(record));
     }
 
-    /** Returns the value of each column, or throws {@code VelocityException}. */
+    /** Returns the value of each column. Throws {@code VelocityException} for an invalid record, and {@link IllegalStateException} for a missing option. */
     @Nullable
     Object[] readValues(ConsumerRecord<byte[], byte[]> record) {
         @Nullable String[] row = format.createRow();
@@ -115,8 +124,14 @@ public final class RecordMapping {
                 seenTextColumns.set(source.column());
             }
         }
-        timeSource.requireTime(row[TIME_COLUMN]);
-        @Nullable Object[] values = format.parseRow(row, false);
+        @Nullable Object[] values;
+        try {
+            timeSource.requireTime(row[TIME_COLUMN]);
+            values = format.parseRow(row, false);
+        } catch (VelocityException rejection) {
+            requireMinorUnits(record, row);
+            throw rejection;
+        }
         if (values[TIME_COLUMN] == null && record.timestamp() >= 0 && canReadTime()) {
             values[TIME_COLUMN] = record.timestamp();
         }
@@ -136,6 +151,22 @@ public final class RecordMapping {
             return true;
         } catch (VelocityException _) {
             return false;
+        }
+    }
+
+    /** A topic that has 7.5 also has 7 for 7.00, which would be stored as 7 minor units without any error. */
+    private void requireMinorUnits(ConsumerRecord<byte[], byte[]> record, @Nullable String[] row) {
+        String name = format.findFieldInMajorUnits(row);
+        if (name != null) {
+            throw new IllegalStateException(
+                    ("record %s-%s@%s: %s. To dead-letter such a record instead, set --decimals %s=0."
+                                    + " Earlier whole numbers of that field were stored as minor units")
+                            .formatted(
+                                    record.topic(),
+                                    record.partition(),
+                                    record.offset(),
+                                    IntegerFormat.describeDecimalsOption(name),
+                                    name));
         }
     }
 

@@ -25,10 +25,9 @@ final class ResumePoints {
 
     private static final String FORMAT = "velocity2";
 
-    /** Release 0.2.0 wrote {@code velocity1}, without a topic id. */
-    private static final Pattern METADATA = Pattern.compile("(?:velocity1|" + FORMAT
+    private static final Pattern METADATA = Pattern.compile(FORMAT
             + " (?<topicId>[\\w-]+)(?:/(?<partitionCount>[0-9]{1,9}))?(?:/(?<columns>" + ColumnDigest.PATTERN
-            + "))?)(?<points>(?: [0-9]{1,18}:" + PackedMarks.PREFIX + "?[\\w-]+)++)");
+            + "))?(?<points>(?: [0-9]{1,18}:" + PackedMarks.PREFIX + "?[\\w-]+)++)");
 
     private static final int MAX_POINT_COUNT = 16;
 
@@ -74,7 +73,7 @@ final class ResumePoints {
         if (!metadata.matches()) {
             return new ResumePoints(defaultTopicId);
         }
-        ResumePoints result = new ResumePoints(Objects.requireNonNullElse(metadata.group("topicId"), defaultTopicId));
+        ResumePoints result = new ResumePoints(metadata.group("topicId"));
         for (String point : metadata.group("points").substring(1).split(" ", -1)) {
             String[] parts = point.split(":", 2);
             result.points.add(new Point(Long.parseLong(parts[0]), parts[1]));
@@ -84,6 +83,11 @@ final class ResumePoints {
         result.columns = columnsText == null ? null : ColumnDigest.parse(columnsText);
         result.leaderEpoch = committed.leaderEpoch();
         return result.getOffset() == committed.offset() ? result : new ResumePoints(defaultTopicId);
+    }
+
+    /** Returns whether {@code committed} has neither a topic id nor a leader epoch, because release 0.2.0 wrote it. */
+    static boolean isV020Format(OffsetAndMetadata committed) {
+        return committed.metadata().startsWith("velocity1 ");
     }
 
     String getTopicId() {
@@ -153,10 +157,6 @@ final class ResumePoints {
     /** Removes the points whose records {@code lineage} may lack, and returns whether there was one. */
     boolean removeLostPoints(Lineage lineage) {
         return points.removeIf(point -> point.isLost(lineage));
-    }
-
-    boolean hasLostPoints(Lineage lineage) {
-        return points.stream().anyMatch(point -> point.isLost(lineage));
     }
 
     OffsetAndMetadata createCommit() {

@@ -59,7 +59,7 @@ final class TopicRegistrations {
     }
 
     /**
-     * Repeats the registrations without waiting, because the cluster lacks them after an upgrade. None is forced, because
+     * Repeats the registrations without waiting, so that one that was refused is stored once the cluster takes it. None is forced, because
      * its columns can precede a field that a data loss has erased together with it.
      */
     void renewRegistrations() {

@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.FakeHistory;
 import com.nivaro.velocity.client.Lineage;
 import com.nivaro.velocity.ingest.AppendPipeline;
 import com.nivaro.velocity.ingest.EventFormat;
+import com.nivaro.velocity.ingest.IntegerFormat;
+import com.nivaro.velocity.ingest.TextFormat;
+import com.nivaro.velocity.ingest.TimeFormat;
+import com.nivaro.velocity.ingest.ValueFormat;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
@@ -49,6 +52,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -69,12 +73,15 @@ final class ConsumerLoopTest {
 
     private final Map<TopicPartition, Long> committedOffsets = new HashMap<>();
     private final Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
-    private final Map<TopicPartition, OffsetAndMetadata> otherSubscriptionCommits = new HashMap<>();
     private final List<OffsetAndMetadata> seeks = new ArrayList<>();
     private final List<ErrorCode> registrationFailures = new ArrayList<>();
     private int registrationRequestCount;
-    private boolean storesRegistrations = true;
-    private int failedLookupCount;
+    private final List<RuntimeException> lookupFailures = new ArrayList<>();
+    private boolean isCompacted;
+    private boolean isSchemaAccepted = true;
+    private long acceptedLossCount;
+    private boolean hasOutdatedAssignment;
+    private EventFormat format = FORMAT;
     private String topicId = "first";
     private long earliestOffset;
     private long highWatermark;
@@ -96,11 +103,20 @@ final class ConsumerLoopTest {
 
         @Override
         public synchronized Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> partitions) {
-            if (failedLookupCount > 0) {
-                failedLookupCount--;
-                throw new TimeoutException("no coordinator");
+            if (!lookupFailures.isEmpty()) {
+                throw lookupFailures.removeFirst();
             }
             return commits;
+        }
+
+        @Override
+        public synchronized Set<TopicPartition> paused() {
+            return hasOutdatedAssignment ? Set.of(PARTITION) : super.paused();
+        }
+
+        @Override
+        public synchronized Set<TopicPartition> assignment() {
+            return hasOutdatedAssignment ? Set.of(PARTITION) : super.assignment();
         }
     };
     private final MockProducer<byte[], byte[]> producer =
@@ -139,14 +155,12 @@ final class ConsumerLoopTest {
                     }
 
                     @Override
-                    public CompletableFuture<Map<TopicPartition, OffsetAndMetadata>> readGroupCommits() {
-                        Map<TopicPartition, OffsetAndMetadata> groupCommits = new HashMap<>(commits);
-                        groupCommits.putAll(otherSubscriptionCommits);
-                        return CompletableFuture.completedFuture(groupCommits);
+                    public CompletableFuture<List<String>> listCompactedTopics(Collection<TopicPartition> partitions) {
+                        return CompletableFuture.completedFuture(isCompacted ? List.of(PARTITION.topic()) : List.of());
                     }
                 },
-                new DeadLetterWriter(producer, "dead"),
-                new RecordMapping(FORMAT, Map.of("time", "none")),
+                new DeadLetterWriter(producer, "dead", false),
+                new RecordMapping(format, Map.of("time", "none")),
                 new Destination() {
                     @Override
                     public CompletableFuture<AppendResult> appendEvent(Event event) {
@@ -157,6 +171,13 @@ final class ConsumerLoopTest {
                     @Override
                     public CompletableFuture<SchemaDescriptor> refreshSchema() {
                         return schema;
+                    }
+
+                    @Override
+                    public CompletableFuture<Long> readAcceptedLossCount() {
+                        return isSchemaAccepted
+                                ? CompletableFuture.completedFuture(acceptedLossCount)
+                                : CompletableFuture.failedFuture(new VelocityException(ErrorCode.NOT_FOUND, "erased"));
                     }
 
                     @Override
@@ -172,9 +193,6 @@ final class ConsumerLoopTest {
                     @Override
                     public CompletableFuture<String> registerTopic(String topic, String value, boolean isForced) {
                         registrationRequestCount++;
-                        if (!storesRegistrations) {
-                            return CompletableFuture.completedFuture(value);
-                        }
                         return registrationFailures.isEmpty()
                                 ? history.registerSource(topic, value, isForced)
                                 : CompletableFuture.failedFuture(
@@ -392,74 +410,72 @@ final class ConsumerLoopTest {
         assertThatThrownBy(() -> pollRecord(WITH_FEE.formatted(7))).hasMessageContaining("schema apply");
     }
 
-    @Test
-    void detectsALostFieldThatTheGroupHasReadOnlyInATopicOfAnotherSubscription() {
-        commitRecord();
-        OffsetAndMetadata withoutField = commits.get(PARTITION);
-        loseRecordWithAddedField();
-        OffsetAndMetadata withField = commits.put(PARTITION, withoutField);
-        otherSubscriptionCommits.put(new TopicPartition("refunds", 0), withField);
-        restartConnector(false, "");
-        assertThatThrownBy(() -> pollRecord(WITH_FEE.formatted(7))).hasMessageContaining("schema apply");
-
-        commits.put(PARTITION, withoutField);
-        restartConnector(false, "fee");
-        commitRecord(WITH_FEE.formatted(7));
-        assertThat(committedOffsets).containsEntry(PARTITION, 2L);
-    }
-
-    /** Otherwise the other connector would inherit the field again after its own run with trusted offsets. */
-    @Test
-    void commitsNoLostFieldOfAnotherSubscription() {
-        loseRecordWithAddedField();
-        otherSubscriptionCommits.put(new TopicPartition("refunds", 0), commits.get(PARTITION));
-        restartConnector(true, "");
-        commitRecord();
-        restartConnector(false, "");
-        assertThatThrownBy(() -> pollRecord(VALID)).hasMessageContaining("schema apply");
-
-        otherSubscriptionCommits.clear();
-        restartConnector(false, "");
-        commitRecord();
-        assertThat(committedOffsets).containsEntry(PARTITION, 2L);
-    }
-
-    /** The brokers omit the commits of a topic that the connector may not describe, and report no error. */
-    @Test
-    @ExpectedToFail(message = "the appends without the lost field")
-    void detectsALostFieldThatTheGroupHasReadOnlyInATopicThatItMayNotDescribe() {
-        commitRecord();
-        OffsetAndMetadata withoutField = commits.get(PARTITION);
-        loseRecordWithAddedField();
-        commits.put(PARTITION, withoutField);
-        appends.clear();
-        var _ = catchThrowable(() -> {
-            restartConnector(false, "");
-            pollRecord(WITH_FEE.formatted(7));
-        });
-        assertThat(appends).as("the appends without the lost field").isEmpty();
-    }
-
-    /** The backup at offset 1 contains the mark of the commit, and the one at offset 0 does not. */
+    /** No commit that the connector can read records the lost field. */
     @ParameterizedTest
-    @CsvSource({"0, true", "0, false", "1, false"})
-    void stopsOnceAfterARestoreAtOffsetsOfTheEarlierFormat(long backupOffset, boolean isFirstLevel) {
-        String mark = history.markHistory().getMark();
-        commits.put(PARTITION, new OffsetAndMetadata(7, "velocity1 3:start 7:" + mark));
-        history.forkHistory(backupOffset);
-        storesRegistrations = !isFirstLevel;
-        for (int run = 0; run < 2; run++) {
-            assertThatThrownBy(() -> {
-                        restartConnector(false, "");
-                        loop.pollRecords();
-                    })
-                    .hasMessageContainingAll("schema apply", "--trust-offsets");
-        }
-        restartConnector(true, "fee");
-        assertThat(nextOffset).isEqualTo(backupOffset == 0 ? 3 : 7);
-        loop.drainAndCommit();
-        restartConnector(false, "fee");
+    @ValueSource(booleans = {false, true})
+    @Timeout(60)
+    void appendsNothingAfterARestoreUntilItsSchemaIsAccepted(boolean trustsOffsets) {
         commitRecord();
+        OffsetAndMetadata withoutField = commits.get(PARTITION);
+        loseRecordWithAddedField();
+        commits.put(PARTITION, withoutField);
+        isSchemaAccepted = false;
+        restartConnector(trustsOffsets, "");
+        assertWaitsForTheLostField(0);
+    }
+
+    /** A node that has not learned of the loss answers with the earlier acceptance. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Timeout(60)
+    void appendsNothingAfterALossOfTheMetadataUntilItsSchemaIsAccepted(boolean hasOutdatedAcceptance) {
+        commitRecord();
+        isSchemaAccepted = hasOutdatedAcceptance;
+        schema = CompletableFuture.completedFuture(
+                new SchemaDescriptor(1, RecordMappingTest.createSchema(1).streams(), 1));
+        assertWaitsForTheLostField(1);
+    }
+
+    private void assertWaitsForTheLostField(long lossCount) {
+        appends.clear();
+        pollRecord(WITH_FEE.formatted(7));
+        loop.drainAndCommit();
+        assertThat(appends).as("the appends without the lost field").isEmpty();
+        assertThat(committedOffsets).containsEntry(PARTITION, 1L);
+        assertThat(logLines).anyMatch(line -> line.contains("velocity restore accept"));
+
+        SchemaDescriptor.Field fee = new SchemaDescriptor.Field("fee", FieldType.INT, false, false);
+        schema = CompletableFuture.completedFuture(
+                new SchemaDescriptor(3, RecordMappingTest.createSchema(3, fee).streams(), lossCount));
+        isSchemaAccepted = true;
+        acceptedLossCount = lossCount;
+        while (appends.isEmpty()) {
+            loop.pollRecords();
+        }
+        assertThat(logLines).anyMatch(line -> line.startsWith("schema version 3") && line.contains("fee"));
+    }
+
+    /** Such a commit has no leader epoch, so it is the same before and after a truncation of its partition. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stopsAtACommitOfTheEarlierFormatUntilAResetOrARunWithTrustedOffsets(boolean isReset) {
+        OffsetAndMetadata commit = new OffsetAndMetadata(
+                7, "velocity1 0:start 7:" + history.markHistory().getMark());
+        commits.put(PARTITION, commit);
+        highWatermark = 9;
+        for (int run = 0; run < 2; run++) {
+            assertThatThrownBy(() -> restartConnector(false, ""))
+                    .hasMessageContainingAll("charges-0", "0.2.0", "--reset-offsets", "--trust-offsets");
+        }
+        assertThat(commits).containsExactly(Map.entry(PARTITION, commit));
+        if (isReset) {
+            commits.put(PARTITION, new OffsetAndMetadata(2));
+        } else {
+            restartConnector(true, "");
+        }
+        restartConnector(false, "");
+        commitRecord();
+        assertThat(committedOffsets).containsEntry(PARTITION, isReset ? 3L : 8L);
     }
 
     @Test
@@ -560,14 +576,89 @@ final class ConsumerLoopTest {
         assertThat(committedOffsets).containsEntry(PARTITION, 2L);
     }
 
-    /** A transaction marker or an aborted record gives the same poll. */
+    /** A transaction marker or an aborted record gives the same poll, so only the topic's policy tells. */
     @Test
-    @ExpectedToFail(message = "the committed offset after a gap")
     void staysBeforeARecordThatCompactionHasRemoved() {
         commitRecord();
+        isCompacted = true;
         nextOffset++;
-        var _ = catchThrowable(this::commitRecord);
+        assertThatThrownBy(this::commitRecord).hasMessageContainingAll("[charges]", "--allow-compacted");
         assertThat(committedOffsets).as("the committed offset after a gap").containsEntry(PARTITION, 1L);
+    }
+
+    @Test
+    void readsNoRecordOfACompactedTopic() {
+        isCompacted = true;
+        assertThatThrownBy(() -> pollRecord(VALID)).hasMessageContaining("cleanup.policy");
+        assertThat(appends).isEmpty();
+        assertThat(commits).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"id\": 1, \"fee\": 7.5", "\"id\": 1, \"fee\": \"1,250\"", "\"id\": \"\", \"fee\": 7.0"})
+    void stopsAtTheFirstAmountThatShowsAMissingDecimalsOption(String members) {
+        acknowledgesDeadLetters = true;
+        startWithFeeField(IntegerFormat.DEFAULTS);
+        consumer.addRecord(createRecord("{\"card\": 2, %s}".formatted(members).getBytes(UTF_8)));
+        assertThatThrownBy(() -> pollRecord("{\"id\": 2, \"card\": 2, \"fee\": 7}"))
+                .hasMessageContainingAll("charges-0@0", "--decimals fee=2", "--decimals fee=0");
+        assertThat(appends).isEmpty();
+        assertThat(producer.history()).isEmpty();
+    }
+
+    @Test
+    void deadLettersAnAmountWithAFractionIfItsFieldHasNoDecimals() {
+        acknowledgesDeadLetters = true;
+        startWithFeeField(new IntegerFormat(Map.of("fee", 0), '.'));
+        pollRecord("{\"id\": 1, \"card\": 2, \"fee\": 7.5}");
+        commitRecord();
+        assertThat(producer.history()).hasSize(1);
+        assertThat(committedOffsets).containsEntry(PARTITION, 2L);
+    }
+
+    private void startWithFeeField(IntegerFormat integers) {
+        SchemaDescriptor withFee =
+                RecordMappingTest.createSchema(1, new SchemaDescriptor.Field("fee", FieldType.INT, false, false));
+        format = new EventFormat(
+                withFee, "s", new ValueFormat(TimeFormat.DEFAULTS, integers, TextFormat.DEFAULTS), null);
+        restartConnector(false, withFee);
+    }
+
+    @Test
+    void logsTheNameOfEachIgnoredMemberOnce() {
+        commitRecord("{\"id\": 1, \"card\": 2, \"tags\": {\"a\": 1}}");
+        commitRecord("{\"id\": 1, \"card\": 2, \"tags\": 3, \"4111111111111111\": 4}");
+        commitRecord("{\"id\": 1, \"card\": 2, \"4222222222222222\": 4}");
+        assertThat(logLines)
+                .filteredOn(line -> line.contains("ignor"))
+                .satisfiesExactly(
+                        line -> assertThat(line).contains("[value.tags]"),
+                        line -> assertThat(line).contains("[value.*]"));
+    }
+
+    /** With group.protocol=consumer, another thread clears the assignment some time after the listener's call. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pausesAndResumesNoPartitionThatItHasLost(boolean isFull) {
+        do {
+            pollRecord(VALID);
+        } while (isFull && consumer.paused().isEmpty());
+        consumer.rebalance(List.of());
+        hasOutdatedAssignment = true;
+        loop.pollRecords();
+        assertThat(loop.getStatus().assignment()).isEmpty();
+    }
+
+    @Test
+    @Timeout(60)
+    void continuesAfterTheCoordinatorHasForgottenItsMember() {
+        lookupFailures.add(new UnknownMemberIdException("fenced"));
+        consumer.setPollException(new UnknownMemberIdException("fenced"));
+        do {
+            loop.pollRecords();
+        } while (!consumer.paused().isEmpty());
+        commitRecord();
+        assertThat(committedOffsets).containsEntry(PARTITION, 1L);
     }
 
     @Test
@@ -612,7 +703,7 @@ final class ConsumerLoopTest {
 
     /** Beyond the end, the current epoch would make the consumer resume at the end, and skip the new records. */
     @ParameterizedTest
-    @CsvSource({"'', 7, true", "velocity1 7:start, 7, true", "velocity1 7:start, 6, false"})
+    @CsvSource({"'', 7, true", "velocity2 first 7:start, 7, true", "velocity2 first 7:start, 6, false"})
     void addsTheCurrentLeaderEpochToAnOffsetWithoutOne(String metadata, long endOffset, boolean expectsEpoch) {
         commits.put(PARTITION, new OffsetAndMetadata(7, metadata));
         highWatermark = endOffset;
@@ -620,21 +711,6 @@ final class ConsumerLoopTest {
         assertThat(commits.get(PARTITION).leaderEpoch())
                 .isEqualTo(expectsEpoch ? Optional.of(LEADER_EPOCH) : Optional.empty())
                 .isEqualTo(seeks.getLast().leaderEpoch());
-    }
-
-    /** The partition was truncated at offset 2 and has grown again. A commit after that would be the same. */
-    @Test
-    @ExpectedToFail(message = "the position after the truncation")
-    void detectsATruncationBeforeItsFirstStartAtAnOffsetOfTheEarlierFormat() {
-        commits.put(
-                PARTITION,
-                new OffsetAndMetadata(
-                        7, "velocity1 0:start 7:" + history.markHistory().getMark()));
-        highWatermark = 9;
-        loop.pollRecords();
-        assertThat(consumer.position(PARTITION))
-                .as("the position after the truncation")
-                .isLessThanOrEqualTo(2);
     }
 
     @Test
@@ -728,7 +804,7 @@ final class ConsumerLoopTest {
 
     @Test
     void keepsAPartitionPausedWhileItsOffsetIsUnknown() {
-        failedLookupCount = 1;
+        lookupFailures.add(new TimeoutException("no coordinator"));
         reassignPartition();
         assertThat(consumer.paused()).containsExactly(PARTITION);
         assertThat(loop.isAtEnd()).isFalse();
@@ -737,15 +813,6 @@ final class ConsumerLoopTest {
         }
         commitRecord();
         assertThat(committedOffsets).containsEntry(PARTITION, 1L);
-    }
-
-    @Test
-    void keepsTheMarksOfAnOffsetWithoutATopicId() {
-        String mark = history.markHistory().getMark();
-        history.forkHistory(0);
-        assertThat(checkOffset(new OffsetAndMetadata(7, "velocity1 3:start 7:" + mark), false)
-                        .offset())
-                .isEqualTo(3);
     }
 
     @Test
@@ -1046,19 +1113,6 @@ final class ConsumerLoopTest {
         assertThatThrownBy(() -> pollRecord(WITH_FEE.formatted("{}"))).hasMessageContainingAll("[fee]", "--map");
     }
 
-    @Test
-    void deadLettersAnInvalidOptionalFieldAfterACommitOfTheEarlierFormat() {
-        acknowledgesDeadLetters = true;
-        commits.put(
-                PARTITION,
-                new OffsetAndMetadata(
-                        7, "velocity1 3:start 7:" + history.markHistory().getMark()));
-        restartConnector(false, "fee");
-        pollRecord(WITH_FEE.formatted("{}"));
-        loop.drainAndCommit();
-        assertThat(producer.history()).hasSize(1);
-    }
-
     /** After an accepted data loss, each partition continues at a random offset of its second timeline. */
     @ParameterizedTest
     @CsvSource({"256, true, 2", "500, false, 2", "500, true, 1"})
@@ -1157,8 +1211,8 @@ final class ConsumerLoopTest {
     void refusesSettingsThatBreakTheGuarantee() {
         Map<String, String> properties =
                 Map.of("bootstrap.servers", "broker:9092", "isolation.level", "read_uncommitted");
-        assertThatThrownBy(
-                        () -> new ConnectorOptions(properties, List.of("charges"), "group", "dead", null, false, false))
+        assertThatThrownBy(() -> new ConnectorOptions(
+                        properties, List.of("charges"), "group", "dead", null, false, false, false))
                 .hasMessageContaining("isolation.level must be read_committed");
         assertThatThrownBy(() -> new RecordMapping(FORMAT, Map.of("id", "offset")))
                 .hasMessageContaining("--map id=offset");
@@ -1169,6 +1223,32 @@ final class ConsumerLoopTest {
     void refusesAResetPolicyThatSkipsRecords(String policy) {
         assertThatThrownBy(() -> createOptions(Map.of("auto.offset.reset", policy)))
                 .hasMessageContaining("would skip records");
+    }
+
+    @Test
+    void noticesAnAddedPartitionBeforeItsRecordsAreLate() {
+        assertThat(createOptions(Map.of("metadata.max.age.ms", "180000")).createConsumerConfig())
+                .containsEntry("metadata.max.age.ms", 5_000);
+    }
+
+    @Test
+    void acceptsEverySpellingOfTheRequiredSettings() {
+        assertThat(createOptions(Map.of("acks", "-1", "enable.auto.commit", "False ", "auto.offset.reset", "EARLIEST"))
+                        .createConsumerConfig())
+                .containsEntry("enable.auto.commit", "false")
+                .containsEntry("auto.offset.reset", "none");
+    }
+
+    @Test
+    void listsThePropertiesThatNoKafkaClientKnows() {
+        Map<String, String> properties = Map.of(
+                "group_id", "fraud",
+                "consumer.group.id", "fraud",
+                "the-rest-of-a-password", "",
+                "linger.ms", "5",
+                "config.providers.env.class", "Provider");
+        assertThat(createOptions(properties).listUnknownProperties())
+                .containsExactly("(a line without a value)", "consumer.group.id", "group_id");
     }
 
     @Test
@@ -1213,7 +1293,7 @@ final class ConsumerLoopTest {
     private static ConnectorOptions createOptions(Map<String, String> settings) {
         Map<String, String> properties = new HashMap<>(settings);
         properties.put("bootstrap.servers", "broker:9092");
-        return new ConnectorOptions(properties, List.of("charges"), "group", "dead", null, false, false);
+        return new ConnectorOptions(properties, List.of("charges"), "group", "dead", null, false, false, false);
     }
 
     private void setPartitionCount(int partitionCount) {

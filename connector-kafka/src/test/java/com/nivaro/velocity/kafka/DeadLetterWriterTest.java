@@ -34,7 +34,7 @@ final class DeadLetterWriterTest {
                     return refusal == null ? super.send(letter) : CompletableFuture.failedFuture(refusal);
                 }
             };
-    private final DeadLetterWriter writer = new DeadLetterWriter(producer, "dead");
+    private final DeadLetterWriter writer = new DeadLetterWriter(producer, "dead", false);
 
     @Test
     void givesKeysToOversizedAndKeylessLettersInACompactedTopic() {
@@ -48,6 +48,21 @@ final class DeadLetterWriterTest {
         assertThat(producer.history())
                 .map(letter -> new String(letter.key(), UTF_8) + " " + letter.value().length)
                 .containsExactly("charges-1@7 0", "charges-1@8 3", "b 4");
+    }
+
+    @Test
+    void keepsCompactionFromReplacingALetterByALaterOneWithItsKey() {
+        DeadLetterWriter compacted = new DeadLetterWriter(producer, "dead", true);
+        for (int offset = 7; offset <= 8; offset++) {
+            compacted.sendRecord(new ConsumerRecord<>("charges", 1, offset, "a".getBytes(UTF_8), new byte[3]), cause);
+        }
+        assertThat(producer.history())
+                .map(letter -> new String(letter.key(), UTF_8))
+                .containsExactly("charges-1@7", "charges-1@8");
+        assertThat(producer.history())
+                .map(letter -> new String(
+                        letter.headers().lastHeader("velocity.source.key").value(), UTF_8))
+                .containsOnly("a");
     }
 
     @Test

@@ -213,6 +213,19 @@ public final class EventFormat {
         };
     }
 
+    /** Returns the name of an {@code int} field whose value in {@code row} needs {@code --decimals}, or null. */
+    public @Nullable String findFieldInMajorUnits(@Nullable String[] row) {
+        for (int column = FIRST_FIELD_COLUMN; column < columns.length; column++) {
+            String text = row[column];
+            if (text != null
+                    && columns[column].type() == FieldType.INT
+                    && valueFormat.integers().lacksDecimalsOption(columns[column].name(), text)) {
+                return columns[column].name();
+            }
+        }
+        return null;
+    }
+
     /**
      * Throws {@link IllegalArgumentException} if more than a stray value of an {@code int} column has decimals. The
      * others are then in major units too, and would be stored as minor units.

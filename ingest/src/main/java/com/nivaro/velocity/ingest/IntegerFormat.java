@@ -52,7 +52,7 @@ public record IntegerFormat(Map<String, Integer> decimalsByName, char decimalSep
                 && FORMATTED_NUMBER.matcher(text).find();
     }
 
-    static String describeDecimalsOption(String name) {
+    public static String describeDecimalsOption(String name) {
         return ("%s has a decimal or thousands separator, but its type is int; write only digits, in minor units (2500 for 25.00),"
                         + " or ingest with --decimals %s=2, and with --decimal-separator , for 25,00")
                 .formatted(name, name);

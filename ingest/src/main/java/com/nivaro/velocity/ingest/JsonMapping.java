@@ -5,9 +5,12 @@ import static com.nivaro.velocity.ingest.EventFormat.createInputError;
 import com.nivaro.velocity.protocol.input.StrictText;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -21,6 +24,12 @@ public final class JsonMapping {
     private static final JsonFactory JSON = new JsonFactory();
     private static final Pattern ZERO_FRACTION = Pattern.compile("\\.0+$");
 
+    /** A member's name can be data, such as a card number, and there can be any number of those. */
+    private static final Pattern SENSITIVE_TEXT = Pattern.compile("[0-9]{6,}|\\p{Cntrl}");
+
+    private static final int MAX_IGNORED_COUNT = 200;
+    private static final int MAX_IGNORED_NAME_LENGTH = 200;
+
     private final Member root = new Member("");
     private final EventFormat format;
     private final boolean ignoresUnknownMembers;
@@ -30,10 +39,12 @@ public final class JsonMapping {
 
     private final BitSet seenColumns = new BitSet();
 
+    private final List<String> ignoredPaths = new ArrayList<>();
+
     /** A node in the tree of mapped paths. */
-    private record Member(String path, List<Integer> columns, Map<String, Member> children) {
+    private record Member(String path, List<Integer> columns, Map<String, Member> children, Set<String> ignoredNames) {
         Member(String path) {
-            this(path, new ArrayList<>(), new HashMap<>());
+            this(path, new ArrayList<>(), new HashMap<>(), new HashSet<>());
         }
 
         /** A dot in {@code name} also separates levels, so {"a.b": 1} and {"a": {"b": 1}} have the same path. */
@@ -82,6 +93,11 @@ public final class JsonMapping {
         return seenColumns.get(column);
     }
 
+    /** Returns the first paths that documents have had and that no column reads, with long numbers masked. */
+    public List<String> getIgnoredPaths() {
+        return Collections.unmodifiableList(ignoredPaths);
+    }
+
     /** Reads the bytes from {@code offset} on, which {@code label} names in errors. */
     public void readRow(String label, byte[] json, int offset, @Nullable String[] row) {
         StrictText.requireJsonEncoding(label, json, offset, json.length - offset);
@@ -118,8 +134,9 @@ public final class JsonMapping {
             if (member == null) {
                 if (!ignoresUnknownMembers) {
                     throw createInputError("unknown member '%s'; name it in --column, or set --ignore-unknown-columns"
-                            .formatted(name.replaceAll("[0-9]{6,}|\\p{Cntrl}", "*")));
+                            .formatted(maskName(name)));
                 }
+                recordIgnoredMember(parent, name);
                 parser.skipChildren();
             } else if (token == JsonToken.START_OBJECT && member.columns().isEmpty()) {
                 readObject(parser, member, row);
@@ -127,6 +144,18 @@ public final class JsonMapping {
                 readValue(parser, member, row);
             }
         }
+    }
+
+    private void recordIgnoredMember(Member parent, String name) {
+        if (ignoredPaths.size() < MAX_IGNORED_COUNT
+                && name.length() <= MAX_IGNORED_NAME_LENGTH
+                && parent.ignoredNames().add(name)) {
+            ignoredPaths.add((parent.path().isEmpty() ? "" : parent.path() + ".") + maskName(name));
+        }
+    }
+
+    private static String maskName(String name) {
+        return SENSITIVE_TEXT.matcher(name).replaceAll("*");
     }
 
     private void readValue(JsonParser parser, Member member, @Nullable String[] row) {

@@ -29,12 +29,17 @@ public final class RetryPolicy {
         if (!(Futures.unwrapFailure(failure) instanceof VelocityException refusal && refusal.isRetryable())) {
             throw new CompletionException(failure);
         }
+        scheduleRetry("retrying after %s: %s".formatted(refusal.getCode().getExternalName(), refusal.getMessage()));
+    }
+
+    /** Starts the interval before the next retry, and logs {@code cause} unless a line is recent. */
+    public void scheduleRetry(String cause) {
         failureCount++;
         long nowNanos = System.nanoTime();
         nextRetryNanos = nowNanos + RETRY_INTERVAL_NANOS;
         if (nowNanos - nextLogNanos >= 0) {
             nextLogNanos = nowNanos + LOG_INTERVAL_NANOS;
-            log.accept("retrying after %s: %s".formatted(refusal.getCode().getExternalName(), refusal.getMessage()));
+            log.accept(cause);
         }
     }
 

@@ -1,8 +1,6 @@
 package com.nivaro.velocity.cli.admin;
 
-import com.nivaro.velocity.cli.common.ClientCommand;
 import com.nivaro.velocity.cli.common.ClusterShapeOptions;
-import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.server.backup.BackupSummary;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.restore.NodeRestore;
@@ -26,13 +24,12 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import tools.jackson.databind.node.JsonNodeFactory;
 
 /** {@code velocity restore}. */
 @Command(
         name = "restore",
         description = "Make a new cluster from a backup in SOURCE: a local one, or one node of any cluster.",
-        subcommands = RestoreCommand.AcceptCommand.class)
+        subcommands = RestoreAcceptCommand.class)
 public final class RestoreCommand implements Callable<Integer> {
     @Spec
     private @Nullable CommandSpec spec;
@@ -61,24 +58,6 @@ public final class RestoreCommand implements Callable<Integer> {
     @Parameters(paramLabel = "SOURCE", arity = "0..1", description = "The directory of the backups.")
     private @Nullable Path source;
 
-    @Command(
-            name = "accept",
-            description = "Allow decisions on a restored cluster. One made after the backup can be approved again.")
-    static final class AcceptCommand extends ClientCommand {
-        @Override
-        protected Output sendRequests(VelocityClient client) {
-            Instant lostSince = client.acceptRestore()
-                    .orElseThrow(() -> new IllegalStateException("the cluster was not restored from a backup"));
-            return new Output(
-                    JsonNodeFactory.instance
-                            .objectNode()
-                            .put("status", "accepted")
-                            .put("lost_since", lostSince.toEpochMilli())
-                            .toString(),
-                    "accepted the loss of the writes between %s and the restore%n".formatted(lostSince));
-        }
-    }
-
     @Override
     public Integer call() throws IOException {
         if (source == null || (directory == null) == (configFile == null)) {
@@ -96,8 +75,8 @@ public final class RestoreCommand implements Callable<Integer> {
                         .put("lost_since", restore.getLostSince().toEpochMilli()),
                 isJson);
         System.err.printf(
-                "Writes between %s and now (%s) may be lost. Decisions are refused until you run"
-                        + " `velocity restore accept %s`.%n",
+                "Writes between %s and now (%s) may be lost. Decisions are refused, and Kafka connectors wait, until you run"
+                        + " `velocity restore accept %s` with --schema FILE or --schema-is-latest.%n",
                 restore.getLostSince(),
                 Instant.now().truncatedTo(ChronoUnit.MILLIS),
                 directory == null ? "--servers HOST:PORT" : "--directory " + directory);

@@ -11,9 +11,9 @@ import com.nivaro.velocity.kafka.KafkaConnector;
 import com.nivaro.velocity.kafka.RecordMapping;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.server.config.TextFiles;
 import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
+import java.io.StringReader;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -88,8 +88,13 @@ final class ConnectKafkaCommand implements Callable<Integer> {
     @Option(
             names = "--trust-offsets",
             description =
-                    "After a restore or data loss, resume at offsets that were reset, committed by 0.1.0, or read with fields that the schema has lost.")
+                    "Resume at offsets that 0.2.0 has committed, or, after a restore or data loss, that were reset or read with fields that the schema has lost.")
     private boolean trustsOffsets;
+
+    @Option(
+            names = "--allow-compacted",
+            description = "Read topics with cleanup.policy=compact, which can remove unread records.")
+    private boolean allowsCompactedTopics;
 
     @Option(names = "--timeout", paramLabel = "DURATION", description = "Of one attempt of an append (default: 10s).")
     private Duration timeout = Duration.ofSeconds(10);
@@ -162,8 +167,13 @@ final class ConnectKafkaCommand implements Callable<Integer> {
     private ConnectorOptions createOptions(String stream) throws IOException {
         Properties properties = new Properties();
         if (propertiesFile != null) {
-            try (Reader reader = Files.newBufferedReader(propertiesFile)) {
-                properties.load(reader);
+            try {
+                properties.load(new StringReader(TextFiles.readText(propertiesFile)));
+            } catch (IllegalArgumentException failure) {
+                throw new IllegalArgumentException(
+                        "%s has a backslash that starts no Unicode escape; write a backslash twice"
+                                .formatted(propertiesFile),
+                        failure);
             }
         }
         Map<String, String> clientProperties = new HashMap<>();
@@ -178,6 +188,7 @@ final class ConnectKafkaCommand implements Callable<Integer> {
                 deadLetterTopic,
                 metricsAddress == null ? null : VelocityClientBuilder.parseAddress(metricsAddress),
                 stopsAtEnd,
-                trustsOffsets);
+                trustsOffsets,
+                allowsCompactedTopics);
     }
 }

@@ -1,0 +1,76 @@
+package com.nivaro.velocity.cli.admin;
+
+import com.nivaro.velocity.cli.common.ClientCommand;
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.SchemaAcceptance;
+import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.SchemaSource;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.nio.file.Path;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code velocity restore accept}. */
+@Command(
+        name = "accept",
+        description =
+                "Allow decisions and Kafka connectors after a restore, or connectors after a loss of the metadata."
+                        + " A decision made after the backup can be approved again.")
+final class RestoreAcceptCommand extends ClientCommand {
+    @Option(names = "--schema", paramLabel = "FILE", description = "First apply the latest schema, which is in FILE.")
+    private @Nullable Path schemaFile;
+
+    @Option(names = "--schema-is-latest", description = "Confirm that the cluster has the latest schema.")
+    private boolean isSchemaLatest;
+
+    @Override
+    protected Output sendRequests(VelocityClient client) {
+        if (isSchemaLatest == (schemaFile != null)) {
+            throw new IllegalArgumentException(
+                    "the cluster may have lost schema versions, and Kafka connectors would then store records without their fields;"
+                            + " give either --schema FILE with the latest schema, or --schema-is-latest if `velocity schema show` prints it");
+        }
+        // Read first, so that the acceptance does not cover a loss that takes the applied schema again.
+        long lossCount = client.refreshSchema(getTimeout()).lossCount();
+        String text = schemaFile == null ? "" : applySchema(client, schemaFile);
+        Instant lostSince = client.acceptRestore().orElse(null);
+        if (lostSince == null && lossCount == 0) {
+            throw new IllegalStateException(
+                    "the cluster was not restored from a backup, and has not lost its metadata");
+        }
+        SchemaDescriptor schema = client.refreshSchema(getTimeout());
+        // A node of 0.3.0 shows a connector only the registrations of its own stream.
+        for (int streamId = 0; streamId < schema.streams().size(); streamId++) {
+            client.submitMetadataCommand(SchemaAcceptance.createCommand(streamId, lossCount), false);
+        }
+        ObjectNode json =
+                JsonNodeFactory.instance.objectNode().put("status", "accepted").put("schema_version", schema.version());
+        text += "accepted schema version %s as the latest%n".formatted(schema.version());
+        if (lostSince != null) {
+            json.put("lost_since", lostSince.toEpochMilli());
+            text += "accepted the loss of the writes between %s and the restore%n".formatted(lostSince);
+        }
+        return new Output(json.toString(), text);
+    }
+
+    private static String applySchema(VelocityClient client, Path file) {
+        SchemaSource source = new SchemaSource(SchemaCommand.readFile(file), false);
+        try {
+            return new SchemaApplyCommand()
+                    .changeSchema(client, SchemaState.readState(client), source, file.toString())
+                    .text();
+        } catch (VelocityException refusal) {
+            throw refusal.getCode() != ErrorCode.INVALID_INPUT
+                    ? refusal
+                    : new VelocityException(
+                            ErrorCode.INVALID_INPUT,
+                            refusal.getMessage()
+                                    + "; to give options, run `velocity schema apply`, and then this command with --schema-is-latest");
+        }
+    }
+}
