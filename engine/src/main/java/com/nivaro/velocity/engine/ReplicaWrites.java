@@ -116,7 +116,7 @@ final class ReplicaWrites {
                     nowNanos);
         }
         if (owner != null) {
-            admission.resumeDeferredWrites(owner);
+            admission.resumeDeferredWrites(owner, nowNanos);
             forwardedWriteReceiver.sendReplies();
             deadline = Math.min(deadline, owner.poll(nowNanos));
         }

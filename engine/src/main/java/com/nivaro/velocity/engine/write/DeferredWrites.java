@@ -1,6 +1,7 @@
 package com.nivaro.velocity.engine.write;
 
 import com.nivaro.velocity.engine.request.Request;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.ArrayDeque;
@@ -28,6 +29,15 @@ final class DeferredWrites {
 
     int getWeight() {
         return weight;
+    }
+
+    /** Stops at the first write that has time left, so that each call costs only as much as it frees. */
+    void refuseExpiredWrites(long nowNanos) {
+        while (!writes.isEmpty() && nowNanos > writes.getFirst().request().deadlineNanos()) {
+            Write write = writes.remove();
+            weight -= PendingWrite.computeWeight(write.body().length);
+            write.request().refuse(ErrorCode.OVERLOADED, PendingWrite.TIMED_OUT);
+        }
     }
 
     /** Removes all writes, and passes them to {@code action} in the order of their arrival. */

@@ -9,6 +9,7 @@ import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.engine.delta.CommandLog;
 import com.nivaro.velocity.engine.host.PartitionStorage;
 import com.nivaro.velocity.engine.host.ShardHost;
+import com.nivaro.velocity.engine.request.Request;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.SizePrefix;
@@ -45,6 +46,7 @@ public final class Owner {
     private final RecordLookups lookups;
     private final RecordLatches latches;
     private final EntryProposer proposer;
+    private final LogBacklog logBacklog;
     private final SchemaUpdater schemaUpdater;
     private final Backfiller backfiller;
     private final Consumer<PendingWrite> writeQueue = this::addWrite;
@@ -76,6 +78,7 @@ public final class Owner {
         lookups = new RecordLookups(state, storage, budget);
         latches = new RecordLatches(context.random().nextLong(), lookups::addWrite);
         proposer = new EntryProposer(context, raft, state, horizonLag, nowNanos);
+        logBacklog = new LogBacklog(raft);
         schemaUpdater = new SchemaUpdater(context.schemas(), state, proposer);
         backfiller = new Backfiller(context, raft, state, storage, checkpointer);
         // A pending version can wait for log time to advance, which a change of owner must not postpone.
@@ -115,6 +118,10 @@ public final class Owner {
 
     int getPendingWeight() {
         return pendingWeight;
+    }
+
+    boolean isLogTooSlowFor(Request request) {
+        return logBacklog.isTooLongFor(request, pendingWeight);
     }
 
     public long getLookupWaitNanos(long nowNanos) {
@@ -163,6 +170,7 @@ public final class Owner {
 
     /** Acts on the entries that were applied, after replication is polled. Returns the next deadline. */
     public long poll(long nowNanos) {
+        logBacklog.update(nowNanos);
         long deadline = isChangingSchema() ? Instants.NO_DEADLINE : backfiller.poll(writeQueue, nowNanos);
         deadline = Math.min(deadline, lookups.poll(nowNanos));
         return (((latches.hasAddedWrites() || lookups.hasCompleted()) && clock.isKnown())
@@ -176,6 +184,7 @@ public final class Owner {
     public void applyEntry(long index, long epoch, byte[] payload, int offset) {
         ProposedEntry entry = proposer.removeProposedEntry(index);
         state.applyEntry(epoch, payload, offset, entry.answers());
+        logBacklog.recordApplied(entry.weight());
         completeWrites(entry.latches(), entry.weight(), entry.budgetBytes());
     }
 
@@ -205,14 +214,14 @@ public final class Owner {
         long supportedTime =
                 clock.isDisputed() && proposer.canLabelAnswers() ? clock.getTimeMillis() : PreparedWrite.ANY_TIME;
         for (PendingWrite write = lookups.pollCompleted(); write != null; write = lookups.pollCompleted()) {
-            if (nowNanos > write.request.deadlineNanos()) {
-                refuseWrite(write, ErrorCode.OVERLOADED, "the request timed out before it was logged");
+            if (!write.tryStartWork(nowNanos)) {
+                refuseWrite(write, ErrorCode.OVERLOADED, PendingWrite.TIMED_OUT);
             } else if (write.prepared.isFenced(fenceCount)
                     || (lossTracker.hasRecordedLossSince(write.request.startNanos())
                             && write.prepared.requiresBinding())) {
                 refuseWrite(write, ErrorCode.NO_QUORUM, "data loss was accepted while the decision waited");
-            } else if (write.hasFailedLookup) {
-                refuseWrite(write, ErrorCode.OVERLOADED, "the owner cannot read its stored records");
+            } else if (write.lookupFailure != null) {
+                refuseWrite(write, ErrorCode.OVERLOADED, write.lookupFailure);
             } else if (write.prepared.getOutcomeStreamId() != PreparedWrite.NO_OUTCOME
                     && (host.isReserveExhausted() || checkpointer.isBehind())) {
                 // Admission has weighed only the request, whose outcome can be thousands of times as large.

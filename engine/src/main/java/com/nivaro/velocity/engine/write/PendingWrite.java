@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A write from its arrival at the owner until its command is proposed. */
 public final class PendingWrite {
+    static final String TIMED_OUT = "the request timed out before it was logged";
+
     private static final int BYTES_PER_WEIGHT = 1024;
 
     public final Request request;
@@ -36,11 +38,15 @@ public final class PendingWrite {
     /** The number of completed checkpoints when its lookup began. */
     long checkpointCount;
 
-    /** When its read from storage began. */
+    /** When it began to wait for the storage. */
     long lookupStartNanos;
 
-    /** Whether the storage has failed to read a record, so that {@link #stored} is incomplete. */
-    boolean hasFailedLookup;
+    /** Why {@link #stored} is incomplete, or null. */
+    @Nullable
+    String lookupFailure;
+
+    /** Whether it has just left a queue in which other writes still wait. */
+    boolean delaysOthers;
 
     PendingWrite(Request request, PreparedWrite prepared, int bodyBytes, boolean expectsRecord) {
         weight = computeWeight(bodyBytes);
@@ -51,6 +57,17 @@ public final class PendingWrite {
         latches = new long[keys.length];
         snapshotCount = prepared.getSnapshotCount();
         stored = new byte[keys.length][];
+    }
+
+    /**
+     * Returns false if it is too late for its next step. In a queue that is longer than the timeout, each
+     * write reaches the head just before its deadline and none is answered in time, so one that {@link #delaysOthers}
+     * needs a quarter of its timeout left. It may then use that time.
+     */
+    boolean tryStartWork(long nowNanos) {
+        long marginNanos = delaysOthers ? (request.deadlineNanos() - request.startNanos()) / 4 : 0;
+        delaysOthers = false;
+        return nowNanos <= request.deadlineNanos() - marginNanos;
     }
 
     static int computeWeight(int bodyBytes) {

@@ -117,6 +117,7 @@ final class RecordLatches {
     private void resumeWaiters(long hash) {
         ArrayDeque<PendingWrite> waiters = waitersByHash.remove(hash);
         while (waiters != null && !waiters.isEmpty()) {
+            waiters.getFirst().delaysOthers |= waiters.size() > 1;
             acquireOrWait(waiters.getFirst());
             if (waitersByHash.containsKey(hash)) {
                 waitersByHash.put(hash, waiters);

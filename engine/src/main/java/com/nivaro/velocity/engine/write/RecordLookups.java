@@ -1,16 +1,12 @@
 package com.nivaro.velocity.engine.write;
 
-import com.nivaro.velocity.engine.context.Instants;
 import com.nivaro.velocity.engine.context.RecordBudget;
 import com.nivaro.velocity.engine.host.PartitionStorage;
 import com.nivaro.velocity.processor.PartitionState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,33 +15,41 @@ import org.jspecify.annotations.Nullable;
  * thread. Writes wait here while the {@link RecordBudget} is exhausted.
  */
 final class RecordLookups {
-    /** A batch that takes longer than this is reading the disk, so later writes do not wait for it. */
-    private static final long SLOW_BATCH_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
-
-    private static final int MAX_RUNNING_BATCHES = 8;
-
     /** This many writes are looked up together, so that their cache misses overlap. */
     private static final int PREFETCH_COUNT = 32;
 
     private final PartitionState state;
     private final PartitionStorage storage;
-    private final SequencedSet<PendingWrite> runningWrites = new LinkedHashSet<>();
     private final RecordBudget.Account budget;
     private final WriteSizes sizes;
     private final ArrayDeque<PendingWrite> latchedWrites = new ArrayDeque<>();
 
     private final ArrayDeque<PendingWrite> completed = new ArrayDeque<>();
 
-    private List<PendingWrite> queuedWrites = new ArrayList<>();
-    private int runningBatchCount;
-    private long lastStartNanos;
-    private long lastPollNanos;
+    private final LookupQueue newRecordQueue;
+
+    /** Apart from the others, so that no authorization waits for a months-old charge. */
+    private final LookupQueue oldRecordQueue;
+
+    private long lastPollNanos = Long.MIN_VALUE;
 
     RecordLookups(PartitionState state, PartitionStorage storage, RecordBudget.Account budget) {
         this.budget = budget;
         sizes = new WriteSizes(state);
         this.state = state;
         this.storage = storage;
+        newRecordQueue = new LookupQueue(
+                /* isBatching= */ true,
+                (batch, callback) -> storage.readRecords(
+                        listMissingKeys(batch),
+                        (@Nullable List<byte @Nullable []> values) -> completeBatch(batch, values, callback)),
+                completed::add);
+        oldRecordQueue = new LookupQueue(
+                /* isBatching= */ false,
+                (batch, callback) -> storage.readRecordsDeferred(
+                        listMissingKeys(batch),
+                        (@Nullable List<byte @Nullable []> values) -> completeBatch(batch, values, callback)),
+                completed::add);
     }
 
     void addWrite(PendingWrite write) {
@@ -59,21 +63,7 @@ final class RecordLookups {
     /** Starts a batch if one is due, and returns the next deadline. */
     long poll(long nowNanos) {
         lastPollNanos = nowNanos;
-        if (queuedWrites.isEmpty() || runningBatchCount == MAX_RUNNING_BATCHES) {
-            return Instants.NO_DEADLINE;
-        }
-        if (runningBatchCount > 0 && nowNanos < lastStartNanos + SLOW_BATCH_NANOS) {
-            return lastStartNanos + SLOW_BATCH_NANOS;
-        }
-        runningBatchCount++;
-        lastStartNanos = nowNanos;
-        List<PendingWrite> batch = queuedWrites;
-        storage.readRecords(startBatch(batch), values -> {
-            completeBatch(batch, values);
-            runningBatchCount--;
-        });
-        queuedWrites = new ArrayList<>();
-        return Instants.NO_DEADLINE;
+        return Math.min(newRecordQueue.poll(nowNanos), oldRecordQueue.poll(nowNanos));
     }
 
     /** Returns the next write whose records are all known and current, or null. Its command must be written at once. */
@@ -83,7 +73,7 @@ final class RecordLookups {
             lookUpLatchedWrites();
         }
         PendingWrite write = completed.poll();
-        while (write != null && write.snapshotCount > 0 && !tryRefreshSnapshots(write)) {
+        while (write != null && write.snapshotCount > 0 && write.lookupFailure == null && !tryRefreshSnapshots(write)) {
             lookUpInMemory(List.of(write));
             write = completed.poll();
         }
@@ -95,16 +85,16 @@ final class RecordLookups {
         return !completed.isEmpty() || canStartLookup();
     }
 
-    /** Returns the age of the oldest running lookup, or 0. */
+    /** Returns for how long the oldest write has waited for the disk, or 0. */
     long getWaitNanos(long nowNanos) {
-        return runningWrites.isEmpty() ? 0 : nowNanos - runningWrites.getFirst().lookupStartNanos;
+        return Math.max(newRecordQueue.getWaitNanos(nowNanos), oldRecordQueue.getWaitNanos(nowNanos));
     }
 
     void forEachWrite(Consumer<PendingWrite> action) {
         completed.forEach(action);
         latchedWrites.forEach(action);
-        runningWrites.forEach(action);
-        queuedWrites.forEach(action);
+        newRecordQueue.forEachWrite(action);
+        oldRecordQueue.forEachWrite(action);
     }
 
     private boolean canStartLookup() {
@@ -116,6 +106,7 @@ final class RecordLookups {
         List<PendingWrite> writes = new ArrayList<>(count);
         while (writes.size() < count) {
             writes.add(latchedWrites.remove());
+            writes.getLast().delaysOthers |= budget.isExhausted() && !latchedWrites.isEmpty();
         }
         lookUpInMemory(writes);
     }
@@ -163,12 +154,11 @@ final class RecordLookups {
         updateBudget(write, needsStorage);
         if (!needsStorage) {
             completed.add(write);
-        } else if (write.expectsRecord) {
-            // Read apart from the others, so that no authorization waits for a months-old charge.
-            List<PendingWrite> batch = List.of(write);
-            storage.readRecordsDeferred(startBatch(batch), values -> completeBatch(batch, values));
+        } else if (!write.tryStartWork(lastPollNanos)) {
+            write.lookupFailure = PendingWrite.TIMED_OUT;
+            completed.add(write);
         } else {
-            queuedWrites.add(write);
+            (write.expectsRecord ? oldRecordQueue : newRecordQueue).addWrite(write);
         }
     }
 
@@ -188,12 +178,9 @@ final class RecordLookups {
         return true;
     }
 
-    /** Returns the keys to read. */
-    private List<byte[]> startBatch(List<PendingWrite> batch) {
+    private static List<byte[]> listMissingKeys(List<PendingWrite> batch) {
         List<byte[]> keys = new ArrayList<>();
         for (PendingWrite write : batch) {
-            write.lookupStartNanos = lastPollNanos;
-            runningWrites.add(write);
             for (int index = 0; index < write.keys.length; index++) {
                 if (write.stored[index] == null) {
                     keys.add(write.keys[index]);
@@ -203,18 +190,18 @@ final class RecordLookups {
         return keys;
     }
 
-    private void completeBatch(List<PendingWrite> batch, @Nullable List<byte @Nullable []> values) {
+    private void completeBatch(List<PendingWrite> batch, @Nullable List<byte @Nullable []> values, Runnable callback) {
         int valueIndex = 0;
         for (PendingWrite write : batch) {
-            write.hasFailedLookup = values == null;
+            write.lookupFailure = values == null ? "the owner cannot read its stored records" : null;
             for (int index = 0; values != null && index < write.stored.length; index++) {
                 if (write.stored[index] == null) {
                     write.stored[index] = values.get(valueIndex++);
                 }
             }
             updateBudget(write, false);
-            runningWrites.remove(write);
             completed.add(write);
         }
+        callback.run();
     }
 }

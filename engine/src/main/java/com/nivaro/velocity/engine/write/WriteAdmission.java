@@ -41,6 +41,14 @@ public final class WriteAdmission {
             request.redirect(raft.getOwnerNodeId(), raft.getEpoch());
             return;
         }
+        Owner owner = currentOwner.get();
+        if (owner != null && owner.isLogTooSlowFor(request)) {
+            request.refuse(ErrorCode.OVERLOADED, "the partition's pending writes take too long to commit");
+            return;
+        }
+        if (deferredWrites.getWeight() >= context.config().options().maxPendingRequests()) {
+            deferredWrites.refuseExpiredWrites(request.startNanos());
+        }
         int pendingWeight = getPendingWeight();
         String overload = queue.hasRoom(request.session(), pendingWeight) ? findStateOverload() : TOO_MANY_WRITES;
         if (overload != null) {
@@ -48,7 +56,6 @@ public final class WriteAdmission {
             return;
         }
         Request admitted = queue.admitRequest(request, PendingWrite.computeWeight(body.getRemaining()), pendingWeight);
-        Owner owner = currentOwner.get();
         if (owner == null || owner.isChangingSchema() || !deferredWrites.isEmpty()) {
             deferredWrites.addWrite(type, admitted, body);
         } else {
@@ -56,8 +63,9 @@ public final class WriteAdmission {
         }
     }
 
-    public void resumeDeferredWrites(Owner owner) {
+    public void resumeDeferredWrites(Owner owner, long nowNanos) {
         if (!deferredWrites.isEmpty() && !owner.isChangingSchema()) {
+            deferredWrites.refuseExpiredWrites(nowNanos);
             deferredWrites.drainWrites(
                     write -> prepareWrite(owner, write.type(), write.request(), new ByteReader(write.body())));
         }

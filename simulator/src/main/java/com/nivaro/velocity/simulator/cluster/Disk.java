@@ -45,6 +45,7 @@ public final class Disk {
     private long extraSyncNanos;
     private long lookupNanos;
     private long lookupEndNanos;
+    private long stallEndNanos;
     private long crashCount;
     private boolean isSyncing;
 
@@ -73,6 +74,12 @@ public final class Disk {
     /** Makes the lookups of records run one at a time, for {@code nanos} per key. */
     public void setLookupNanos(long nanos) {
         lookupNanos = nanos;
+    }
+
+    /** Completes no further lookup or sync for {@code nanos}. */
+    public void stallFor(long nanos) {
+        stallEndNanos = scheduler.getNowNanos() + nanos;
+        lookupEndNanos = Math.max(lookupEndNanos, scheduler.getNowNanos()) + nanos;
     }
 
     /** Queues a lookup, and returns the delay until the disk has served it. */
@@ -241,7 +248,7 @@ public final class Disk {
     private void startSync() {
         long sequence = lastSequence;
         long latencyNanos = random.nextLong(200_000, random.nextInt(20) == 0 ? 8 * MILLISECOND : MILLISECOND);
-        runUnlessCrashed(latencyNanos + extraSyncNanos, () -> {
+        runUnlessCrashed(latencyNanos + extraSyncNanos + Math.max(0, stallEndNanos - scheduler.getNowNanos()), () -> {
             persistWrites(sequence);
             markerSequence = durableSequence;
             node.onLogDurable(sequence);

@@ -1,0 +1,47 @@
+# Admission of writes by the time that a queue takes to drain
+
+**Problem.** With 6 million stored events, a `filter_budget` of 1 MiB and 3,000 disk reads/s per node, a partition acknowledged nothing for 15 to 26 s of a 30 s run, at 30,000 appends/s
+or at 13,000/s after the loss of a zone. Admission counted 16,384 pending writes however slowly they drained. Once that queue was longer than the timeout, each write was read from disk and then refused.
+
+The simulator showed the same collapse in two more queues. Answers within the timeout of 2 s, by second (`WriteOverloadTest`):
+
+| Queue | Offered; capacity | Before | After |
+|---|---|---|---|
+| Disk lookups | 500/s; 200/s | 185, 196, 200, 158, 83, 175, 220, 93 | 188, 197, 199, 200, 190, 204, 201, 199 |
+| The latch of one record that is on disk | 500/s; 25/s | 22, 23, 2, 0, 0, 0, 0, 0 | 22, 23, 23, 22, 23, 23, 23, 22 |
+| Replication over a slow link | 2,000/s; about 380/s | 398, 377, 177, 0, 0, 0, 0, 0 | 388, 378, 363, 368, 374, 377, 361, 360 |
+
+In the first row, hand-overs of ownership emptied the queue now and then, which hid most of the collapse.
+
+## The rules
+
+| Queue | Rule |
+|---|---|
+| The storage's own, which all partitions share | `LookupQueue` limits the writes in it, and adapts the limit to a latency of 100 ms. A fixed limit is too low for a fast disk, or too high for a slow one with many partitions. |
+| Waiting for the storage, for appends and apart for decisions | Refuse at arrival if the queue takes over half of the timeout, or over 500 ms. Without that cap, an import with a long timeout would lock out every authorization. |
+| Latches, and the record budget | A write that leaves the queue while others wait needs a quarter of its timeout left. |
+| The log | `LogBacklog` refuses if the pending writes take over half of the timeout. It has no cap and always admits 256: where a commit is slow whatever its size, refusing only shrinks the entries. |
+| Deferred for a new owner or schema | Expired writes are removed before validation, and when the queue is full. |
+| Forwarded | The owner's rules apply, and its refusal is passed on. |
+
+`DrainRate` measures only while a queue stays backlogged, and gives no estimate for the first 250 ms. The throughput of a queue that keeps up is its arrival rate, and says nothing of its capacity.
+A stall of all disks for 80 ms at 90% utilization therefore causes no refusal.
+
+## What failed
+
+- Dropping only expired writes does not help: in a standing queue, the next one has a millisecond left.
+- The first version checked the quarter again after the disk read, and so refused every write that had just passed it. The second row stayed at 0. The margin now applies once for each wait.
+
+## Real processes
+
+The case above, on 4 CPUs of a busy machine, one run each:
+
+| Case | Longest gap of a partition before | After | Disk reads/s |
+|---|---|---|---|
+| 30,000/s | 14.8 to 22.9 s | 0.46 s | 8,781 of 9,000 |
+| 13,000/s and a killed node | 22.1 to 26.3 s | 0.14 s | 5,624 of 6,000 |
+
+**Cost.** A write that reads no disk pays two comparisons. A burst that would have finished in the last quarter of its timeout gets `overloaded` instead, and so does one that queues over 500 ms of lookups.
+
+**Open.** A quarter to a half of the failures in these runs were `outcome_unknown`. The likely cause is that an owner hands its partition over after a wait of 300 ms, also when every disk is overloaded.
+The Java client's default `maxInFlight` of 65,536 is 65 ms at 1,000,000/s, so at that rate one client refuses calls during a stall of 80 ms whatever the nodes do.
