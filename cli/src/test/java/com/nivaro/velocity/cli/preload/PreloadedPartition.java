@@ -90,8 +90,8 @@ final class PreloadedPartition implements AutoCloseable {
 
     /** Replaces the content of {@code target}. Files that a replica appends to are copied, and the others linked. */
     void installCheckpoint(PartitionStore target) throws IOException {
-        CheckpointSnapshot snapshot = store.linkCheckpoint(0);
-        Path directory = Files.createDirectories(target.getIncomingDirectory());
+        CheckpointSnapshot snapshot = store.getSnapshots().linkCheckpoint(0);
+        Path directory = Files.createDirectories(target.getTransfers().getIncomingDirectory());
         for (TransferFile file : snapshot.files()) {
             Path source = snapshot.directory().resolve(file.name());
             if (snapshot.immutableNames().contains(file.name())) {
@@ -100,8 +100,8 @@ final class PreloadedPartition implements AutoCloseable {
                 Directories.syncPath(Files.copy(source, directory.resolve(file.name())));
             }
         }
-        store.discardSnapshot(snapshot);
-        target.installIncoming(0, _ -> false);
+        store.getSnapshots().discardSnapshot(snapshot);
+        target.getTransfers().installIncoming(0, _ -> false);
     }
 
     @Override

@@ -75,12 +75,12 @@ public final class BackgroundScrub implements AutoCloseable {
 
     private void verifyIntactReplica(StoredPartition replica) throws IOException {
         if (!replica.store().hasDamage()) {
-            replica.store().verifyFiles(pacer);
+            replica.store().getVerifier().verifyFiles(pacer);
         }
     }
 
     private void clearDeviceErrors(StoredPartition replica) throws IOException {
-        if (replica.store().tryClearDeviceErrors(pacer)) {
+        if (replica.store().getVerifier().tryClearDeviceErrors(pacer)) {
             LOGGER.warn(
                     "the files of partition {} are intact after a device error; check the disk", replica.partition());
         }
@@ -100,7 +100,7 @@ public final class BackgroundScrub implements AutoCloseable {
                 if (!threads.isShutdown() && isCurrent(replica)) {
                     LOGGER.error("the scrub of partition {} failed: {}", replica.partition(), failure.toString());
                     if (failure instanceof DamagedStoreException damage) {
-                        replica.store().reportDamage(damage);
+                        replica.store().getVerifier().reportDamage(damage);
                     }
                 }
             }

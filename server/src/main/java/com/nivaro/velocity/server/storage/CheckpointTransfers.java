@@ -115,7 +115,7 @@ public final class CheckpointTransfers {
                     .toByteArray());
             NodeHello.requireAcceptance(NodeSocket.readFrame(input, NodeHello.MAX_FRAME_BYTES));
             Pacer pacer = createPacer(target, context.config().nodeId());
-            boolean isReceived = target.store().receiveCheckpoint(input, output, minimumIndex, pacer);
+            boolean isReceived = target.store().getTransfers().receiveCheckpoint(input, output, minimumIndex, pacer);
             if (isReceived) {
                 timeouts.recordSuccess(sourceNodeId);
                 LOGGER.info("received a checkpoint of partition {} from node {}", target.partition(), sourceNodeId);
@@ -137,6 +137,7 @@ public final class CheckpointTransfers {
             StoredPartition source = partitions.get(readInt(streams.getInput()));
             if (source != null) {
                 source.store()
+                        .getTransfers()
                         .sendCheckpoint(streams.getInput(), streams.getOutput(), createPacer(source, receiverNodeId));
             }
         } catch (IOException | RuntimeException failure) {
@@ -146,7 +147,10 @@ public final class CheckpointTransfers {
     }
 
     private Pacer createPacer(StoredPartition stored, int receiverNodeId) {
-        return stored.store().getTransferPacer().createExemptView(() -> isUrgent(stored.partition(), receiverNodeId));
+        return stored.store()
+                .getTransfers()
+                .getTransferPacer()
+                .createExemptView(() -> isUrgent(stored.partition(), receiverNodeId));
     }
 
     /** While the third replica is down, the partition commits nothing until the receiver has its copy. */

@@ -58,7 +58,7 @@ public record StoredPartition(int partition, int partitionCount, Schema schema, 
     RestoredCheckpoint installReceivedCheckpoint(long minimumIndex) throws IOException {
         List<PartitionState> loadedStates = new ArrayList<>();
         try {
-            return store.installReceived(minimumIndex, content -> {
+            return store.getTransfers().installReceived(minimumIndex, content -> {
                 RestoredCheckpoint loaded = loadCheckpoint(content);
                 loadedStates.add(loaded.state());
                 store.getFlagFiles().addFlags(Set.of(ReplicaFlag.COPIED));
@@ -68,7 +68,7 @@ public record StoredPartition(int partition, int partitionCount, Schema schema, 
             loadedStates.forEach(PartitionState::close);
             if (failure instanceof DamagedStoreException && !store.hasDamage()) {
                 // The copy shares immutable files with this store, and would share the damaged one at each attempt.
-                store.verifyChecksums();
+                store.getVerifier().verifyChecksums();
             }
             throw failure;
         }

@@ -76,7 +76,8 @@ final class LookupFailureTest {
             assertThat(replica.hasDamage()).isEqualTo(isDeviceError);
 
             Files.move(movedFile, segment, StandardCopyOption.ATOMIC_MOVE);
-            assertThat(store.tryClearDeviceErrors(new Pacer(Long.MAX_VALUE))).isEqualTo(isDeviceError);
+            assertThat(store.getVerifier().tryClearDeviceErrors(new Pacer(Long.MAX_VALUE)))
+                    .isEqualTo(isDeviceError);
 
             waitUntil("the replica reports no failure", () -> replica.findFailure() == null);
         }

@@ -95,10 +95,10 @@ final class StoredPartitionTest {
             Future<Boolean> isReceived = receiver.submit(() -> {
                 try (var input = Channels.newInputStream(responses.source());
                         var output = Channels.newOutputStream(requests.sink())) {
-                    return target.receiveCheckpoint(input, output, 1, pacer);
+                    return target.getTransfers().receiveCheckpoint(input, output, 1, pacer);
                 }
             });
-            source.sendCheckpoint(sourceInput, sourceOutput, pacer);
+            source.getTransfers().sendCheckpoint(sourceInput, sourceOutput, pacer);
             assertThat(isReceived.get()).isTrue();
         }
     }

@@ -50,8 +50,13 @@ public record SimulatedStore(CheckpointStorage storage, PartitionStore store) im
         var sending = CompletableFuture.runAsync(
                 () -> source.sendCheckpoint(requests, responses), Thread::startVirtualThread);
         try (requests) {
-            return store.receiveCheckpoint(responses.openInput(), requests, minimumIndex, store.getTransferPacer())
-                    ? store.installReceived(minimumIndex, CheckpointContent::getCheckpoint)
+            return store.getTransfers()
+                            .receiveCheckpoint(
+                                    responses.openInput(),
+                                    requests,
+                                    minimumIndex,
+                                    store.getTransfers().getTransferPacer())
+                    ? store.getTransfers().installReceived(minimumIndex, CheckpointContent::getCheckpoint)
                     : null;
         } finally {
             sending.join();
@@ -65,7 +70,11 @@ public record SimulatedStore(CheckpointStorage storage, PartitionStore store) im
 
     private void sendCheckpoint(BytePipe requests, BytePipe responses) {
         try (responses) {
-            store.sendCheckpoint(requests.openInput(), responses, store.getTransferPacer());
+            store.getTransfers()
+                    .sendCheckpoint(
+                            requests.openInput(),
+                            responses,
+                            store.getTransfers().getTransferPacer());
         } catch (IOException _) {
             // The receiver reads the end of the stream.
         }

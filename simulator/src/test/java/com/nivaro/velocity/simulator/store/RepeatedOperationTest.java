@@ -62,7 +62,7 @@ class RepeatedOperationTest {
             fileSystem.losePower();
             try (SimulatedStore opened = openStore(fileSystem)) {
                 assertThat(CheckpointLog.getIndex(opened.store())).isEqualTo(1);
-                opened.store().verifyChecksums();
+                opened.store().getVerifier().verifyChecksums();
             }
         }
     }

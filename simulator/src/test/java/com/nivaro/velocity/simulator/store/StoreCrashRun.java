@@ -72,7 +72,7 @@ final class StoreCrashRun implements AutoCloseable {
         for (Replica replica : replicas) {
             replica.restart(true);
             replica.checkContent(1);
-            replica.runAction("scrub", () -> replica.getStore().verifyChecksums());
+            replica.runAction("scrub", () -> replica.getStore().getVerifier().verifyChecksums());
         }
     }
 
@@ -177,12 +177,17 @@ final class StoreCrashRun implements AutoCloseable {
             snapshot = null;
             if (previous != null) {
                 FileVerifier.verifyFiles(
-                        previous.directory(), 0, _ -> true, getStore().getTransferPacer());
+                        previous.directory(),
+                        0,
+                        _ -> true,
+                        getStore().getTransfers().getTransferPacer());
                 assertThat(FileVerifier.readLogIndex(previous.directory(), 0)).isEqualTo(previous.index());
-                getStore().discardSnapshot(previous);
+                getStore().getSnapshots().discardSnapshot(previous);
                 countEvent("verified_snapshots");
             }
-            snapshot = getStore().getCheckpoint() == null ? null : getStore().linkCheckpoint(0);
+            snapshot = getStore().getCheckpoint() == null
+                    ? null
+                    : getStore().getSnapshots().linkCheckpoint(0);
         }
 
         void runWithFault(String description, FileAction action) {

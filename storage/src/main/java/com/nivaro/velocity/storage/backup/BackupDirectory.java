@@ -169,7 +169,7 @@ public record BackupDirectory(Path root) {
     /** Replaces {@code store} with the checkpoint of {@code partition}, and verifies every file, the entries too. */
     public void restoreCheckpoint(BackupCatalog catalog, int partition, PartitionStore store) throws IOException {
         Path source = getPartitionDirectory(partition);
-        Path target = store.getIncomingDirectory();
+        Path target = store.getTransfers().getIncomingDirectory();
         Path records = Files.createDirectories(target.resolve(ReleasedManifest.DATABASE_NAME));
         for (BackupFile file : catalog.filesByPartition().get(partition)) {
             try (var output = new FileOutputStream(target.resolve(file.name()).toFile())) {
@@ -179,7 +179,7 @@ public record BackupDirectory(Path root) {
         }
         Directories.syncPath(records);
         Directories.syncPath(target);
-        store.installIncoming(0, _ -> true);
+        store.getTransfers().installIncoming(0, _ -> true);
     }
 
     /** Passes the chunks of the log entries that follow the checkpoint of {@code partition} to {@code consumer}. */

@@ -27,10 +27,10 @@ public final class BackupSnapshot {
     /** Retains the last checkpoint of {@code store}, which must be at {@code minimumIndex} or later. */
     public BackupSnapshot(PartitionStore store, long minimumIndex) throws IOException {
         this.store = store;
-        snapshot = store.linkCheckpoint(minimumIndex);
+        snapshot = store.getSnapshots().linkCheckpoint(minimumIndex);
         directory = snapshot.directory();
         files = snapshot.files();
-        pacer = store.getTransferPacer();
+        pacer = store.getTransfers().getTransferPacer();
     }
 
     /** Adds the log entries that follow the checkpoint, and returns the size of all files. */
@@ -44,7 +44,7 @@ public final class BackupSnapshot {
 
     /** Serves one {@link BackupReceiver#receivePartition} call. {@code settings} go into the backup's catalog. */
     public void sendFiles(InputStream input, OutputStream output, byte[] settings) throws IOException {
-        store.runSend(() -> trySendFiles(input, output, settings));
+        store.getTransfers().runSend(() -> trySendFiles(input, output, settings));
     }
 
     /** Returns false if the receiver found the files damaged. */
@@ -71,6 +71,6 @@ public final class BackupSnapshot {
     }
 
     public void deleteFiles() throws IOException {
-        store.discardSnapshot(snapshot);
+        store.getSnapshots().discardSnapshot(snapshot);
     }
 }

@@ -19,6 +19,6 @@ record ReceivedContent(StoreDirectory directory, Manifest manifest) implements C
 
     @Override
     public void replayWindowChunks(Consumer<byte[]> consumer) throws IOException {
-        directory.replayWindowChunks(manifest, consumer);
+        directory.getWindowFiles().replayChunks(manifest.windowSegments(), consumer);
     }
 }

@@ -3,7 +3,6 @@ package com.nivaro.velocity.storage.checkpoint;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.storage.checkpoint.Manifest.WindowSegment;
-import com.nivaro.velocity.storage.file.ChunkFile;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.Pacer;
@@ -12,10 +11,8 @@ import com.nivaro.velocity.storage.history.HistoryStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /** The directory of the files that a {@link Manifest} refers to: the history store and the window segments. */
 record StoreDirectory(Path path, HistoryStore history) implements AutoCloseable {
@@ -31,22 +28,14 @@ record StoreDirectory(Path path, HistoryStore history) implements AutoCloseable 
         return new StoreDirectory(path, new HistoryStore(path, manifest.history(), resources));
     }
 
-    void replayWindowChunks(Manifest manifest, Consumer<byte[]> consumer) throws IOException {
-        for (WindowSegment segment : manifest.windowSegments()) {
-            ChunkFile.readChunks(path.resolve(segment.getFileName()), consumer);
-        }
+    WindowFiles getWindowFiles() {
+        return new WindowFiles(path);
     }
 
     /** Writes the window segment of a checkpoint, and returns a manifest that lacks only its records. */
     Manifest prepareWindows(Manifest previous, RecoveryPoint point, CheckpointCut cut, Pacer pacer) throws IOException {
         long sequence = previous.sequence() + 1;
-        List<WindowSegment> segments = new ArrayList<>(previous.windowSegments());
-        segments.removeIf(segment -> cut.logTime() >= segment.expiryTime());
-        if (!cut.windowChunks().isEmpty() && cut.logTime() < cut.windowExpiryTime()) {
-            Path file = path.resolve(WindowSegment.formatFileName(sequence));
-            ChunkFile.writeChunks(file, cut.windowChunks(), pacer);
-            segments.add(new WindowSegment(sequence, cut.windowExpiryTime(), Files.size(file)));
-        }
+        List<WindowSegment> segments = getWindowFiles().writeSegment(previous.windowSegments(), sequence, cut, pacer);
         return new Manifest(
                 previous.partition(),
                 previous.storeNumber(),

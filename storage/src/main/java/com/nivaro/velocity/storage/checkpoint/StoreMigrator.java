@@ -43,6 +43,19 @@ final class StoreMigrator {
         this.usableBytes = usableBytes;
     }
 
+    /** Replacing the manifest is the only change to what release 0.1.0 would open, so a crash before it loses nothing. */
+    void migrateIfV010(int partition, PartitionPaths paths, Pacer pacer) throws IOException {
+        ReleasedManifest released = ReleasedManifest.findIn(paths.root(), partition);
+        if (released != null) {
+            Directories.syncPath(paths.root());
+            paths.deleteObsoleteFiles(released.storeNumber());
+            Directories.deleteRecursively(paths.getIncoming());
+            ReleasedManifest.normalizeFileNames(paths.root());
+            migrateStore(released, paths.getStore(released.storeNumber()), paths, released.storeNumber() + 1)
+                    .writeTo(paths.root(), pacer);
+        }
+    }
+
     /**
      * Converts the store in {@code source} into the store {@code storeNumber} of {@code paths}, durably, and returns the
      * manifest to commit. After a failure nothing of the new store remains.

@@ -44,7 +44,7 @@ class CheckpointKillTest {
                 assertThat(fixture.store.wasDamaged()).isFalse();
                 assertThat(fixture.getIndex()).isGreaterThanOrEqualTo(durableIndex);
                 fixture.assertStateAt(fixture.getIndex());
-                fixture.store.verifyChecksums();
+                fixture.store.getVerifier().verifyChecksums();
             }
         }
     }

@@ -122,8 +122,8 @@ class CheckpointTransferTest {
         transferCheckpoint(0, NO_FAULT);
 
         assertThat(receivedBytes).isLessThan(firstBytes / 2);
-        target.store.verifyChecksums();
-        target.store.reportDamage(new DamagedStoreException("a page fails its checksum"));
+        target.store.getVerifier().verifyChecksums();
+        target.store.getVerifier().reportDamage(new DamagedStoreException("a page fails its checksum"));
         transferCheckpoint(0, NO_FAULT);
         assertThat(receivedBytes).isGreaterThan(firstBytes);
     }
@@ -141,7 +141,7 @@ class CheckpointTransferTest {
 
         assertThatIOException().isThrownBy(() -> transferCheckpoint(5, 5_000_000));
 
-        target.store.verifyChecksums();
+        target.store.getVerifier().verifyChecksums();
     }
 
     @Test
@@ -198,7 +198,9 @@ class CheckpointTransferTest {
     void replacesAStoreWithAWrongChecksum(String nameRegex) throws Exception {
         Path file = target.findLargestFile(nameRegex);
         StoreFixture.flipByte(file, Files.size(file) / 2);
-        assertThatIOException().isThrownBy(target.store::verifyChecksums).isInstanceOf(DamagedStoreException.class);
+        assertThatIOException()
+                .isThrownBy(target.store.getVerifier()::verifyChecksums)
+                .isInstanceOf(DamagedStoreException.class);
         assertTransferRepairsTarget();
     }
 
@@ -245,8 +247,13 @@ class CheckpointTransferTest {
                                     List.of(new CheckpointSnapshot.Offer(file, 0)), CheckpointSnapshot.Offer::writeTo)
                             .toByteArray());
             assertThatIOException()
-                    .isThrownBy(() -> target.store.receiveCheckpoint(
-                            new ByteArrayInputStream(listing.toByteArray()), OutputStream.nullOutputStream(), 0, pacer))
+                    .isThrownBy(() -> target.store
+                            .getTransfers()
+                            .receiveCheckpoint(
+                                    new ByteArrayInputStream(listing.toByteArray()),
+                                    OutputStream.nullOutputStream(),
+                                    0,
+                                    pacer))
                     .withMessageContaining("malformed");
         }
         assertThat(Files.exists(target.getRoot().resolve("incoming"))).isFalse();
@@ -307,7 +314,7 @@ class CheckpointTransferTest {
         Thread sender = Thread.ofPlatform().start(() -> {
             try (var input = Channels.newInputStream(requests.source());
                     var output = Channels.newOutputStream(responses.sink())) {
-                source.store.sendCheckpoint(input, output, pacer);
+                source.store.getTransfers().sendCheckpoint(input, output, pacer);
             } catch (IOException failure) {
                 senderFailure = failure;
             }
@@ -324,8 +331,8 @@ class CheckpointTransferTest {
                         return count;
                     }
                 }) {
-            return target.store.receiveCheckpoint(input, output, minimumIndex, pacer)
-                    ? target.store.installReceived(minimumIndex, loader)
+            return target.store.getTransfers().receiveCheckpoint(input, output, minimumIndex, pacer)
+                    ? target.store.getTransfers().installReceived(minimumIndex, loader)
                     : null;
         } finally {
             sender.join();

@@ -84,7 +84,7 @@ class MigrationTest {
 
             expireFirstStream(fixture, maxEventTime + 1000, true);
             fixture.reopenStore();
-            fixture.store.verifyChecksums();
+            fixture.store.getVerifier().verifyChecksums();
             assertDeletedCount(fixture, records, 2);
         }
     }
@@ -208,7 +208,7 @@ class MigrationTest {
     private static void assertMigrated(StoreFixture fixture) throws IOException {
         assertThat(fixture.store.wasDamaged()).isFalse();
         fixture.assertStateAt(LAST_INDEX);
-        fixture.store.verifyChecksums();
+        fixture.store.getVerifier().verifyChecksums();
         assertThat(fixture.findFiles("records|sort|.*\\.sst")).isEmpty();
     }
 

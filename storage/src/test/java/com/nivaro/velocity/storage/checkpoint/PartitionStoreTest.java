@@ -168,9 +168,10 @@ class PartitionStoreTest {
         try (var fixture = new StoreFixture(directory, 5_000)) {
             fixture.writeCheckpointsThrough(1);
             var pacer = new Pacer(Long.MAX_VALUE);
-            fixture.store.verifyFiles(pacer);
+            fixture.store.getVerifier().verifyFiles(pacer);
             StoreFixture.flipByte(fixture.findLargestFile(nameRegex), 10);
-            assertThatThrownBy(() -> fixture.store.verifyFiles(pacer)).isInstanceOf(DamagedStoreException.class);
+            assertThatThrownBy(() -> fixture.store.getVerifier().verifyFiles(pacer))
+                    .isInstanceOf(DamagedStoreException.class);
         }
     }
 

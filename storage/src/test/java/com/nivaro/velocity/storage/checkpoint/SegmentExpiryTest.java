@@ -176,7 +176,7 @@ class SegmentExpiryTest {
 
         assertThat(findEvent(0, "expired")).as("the expired event").isNull();
         fixture.reopenStore();
-        fixture.store.verifyChecksums();
+        fixture.store.getVerifier().verifyChecksums();
         assertThat(findEvent(0, "e1999")).asString(StandardCharsets.ISO_8859_1).endsWith("cD+/".repeat(250));
         assertThat(fixture.scanOffsets(1000, 0)).hasSize(1002).isSorted();
     }

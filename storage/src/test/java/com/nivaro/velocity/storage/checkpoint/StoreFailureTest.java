@@ -82,14 +82,15 @@ class StoreFailureTest {
             Path path = fixture.getRoot().resolve("manifest");
             Path movedPath = Files.move(path, directory.resolve("moved"));
             Files.createDirectory(path);
-            assertThatThrownBy(fixture.store::verifyChecksums).isInstanceOf(DamagedStoreException.class);
-            assertThatThrownBy(() -> fixture.store.tryClearDeviceErrors(pacer)).isInstanceOf(IOException.class);
+            assertThatThrownBy(fixture.store.getVerifier()::verifyChecksums).isInstanceOf(DamagedStoreException.class);
+            assertThatThrownBy(() -> fixture.store.getVerifier().tryClearDeviceErrors(pacer))
+                    .isInstanceOf(IOException.class);
             assertThat(fixture.store.tryRunMaintenance()).isFalse();
 
             Files.delete(path);
             Files.move(movedPath, path);
 
-            assertThat(fixture.store.tryClearDeviceErrors(pacer)).isTrue();
+            assertThat(fixture.store.getVerifier().tryClearDeviceErrors(pacer)).isTrue();
             assertThat(fixture.findFiles("damaged")).isEmpty();
             assertThat(fixture.store.tryRunMaintenance()).isTrue();
             fixture.assertStateAt(20);
@@ -106,7 +107,7 @@ class StoreFailureTest {
 
             StoreFixture.flipByte(path, 6);
 
-            assertThat(fixture.store.tryClearDeviceErrors(new Pacer(Long.MAX_VALUE)))
+            assertThat(fixture.store.getVerifier().tryClearDeviceErrors(new Pacer(Long.MAX_VALUE)))
                     .isFalse();
             assertThat(fixture.store.hasDamage()).isTrue();
         }

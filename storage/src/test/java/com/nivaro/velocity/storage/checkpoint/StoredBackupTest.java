@@ -46,11 +46,12 @@ final class StoredBackupTest {
     void findsDamageInAnyFileByScrubbing(String nameRegex, long offset) throws IOException {
         try (StoreFixture fixture = createStore()) {
             var pacer = new Pacer(Long.MAX_VALUE);
-            fixture.store.verifyFiles(pacer);
+            fixture.store.getVerifier().verifyFiles(pacer);
             Path file = fixture.findLargestFile(nameRegex);
             StoreFixture.flipByte(file, Math.floorMod(offset, Files.size(file)));
 
-            assertThatThrownBy(() -> fixture.store.verifyFiles(pacer)).isInstanceOf(DamagedStoreException.class);
+            assertThatThrownBy(() -> fixture.store.getVerifier().verifyFiles(pacer))
+                    .isInstanceOf(DamagedStoreException.class);
         }
     }
 
