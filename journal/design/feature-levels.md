@@ -23,10 +23,10 @@ It also rolls a node back inside the window of the second row.
 - The operator's command is repeated until the level is active, and the leader keeps no timer for it. An interrupted finalization leaves a
   state in which everything works at the old level.
 - Finalization needs every node, because a node that is down may come back with any build.
-- The handshake refuses a node only if its highest level is too low. A node with outdated metadata must be able to connect to a newer one to learn the level.
+- The handshake compares only the required level with each node's range, also [at its lower end](minimum-feature-level.md). A node with outdated metadata must be able to connect to a newer one to learn the level.
 - The supported range is a parameter of the node (`NodeEnvironment`) and not a setting, so that tests mix ranges and operators cannot.
 
 ## Adding a level
 
-Raise `FeatureRange.CURRENT_BUILD`, make the readers accept both forms, and let each writer ask `FeatureGate`. Apply never asks it: replicas
+Raise `FeatureRange.CURRENT_BUILD`, add a constant of `Feature` per behaviour, make the readers accept both forms, and let each writer ask `FeatureGate.isActive`. Apply never asks it: replicas
 learn of a level at different offsets, so the owner chooses the command and the log records that choice.

@@ -1,6 +1,8 @@
 package com.nivaro.velocity.cli;
 
 import com.nivaro.velocity.server.Node;
+import com.nivaro.velocity.server.StoredLevels;
+import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.threads.HeapLimits;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,14 +24,24 @@ final class ServerCommand implements Callable<Integer> {
     @Option(names = "--config", paramLabel = "F", required = true, description = "The node's configuration file.")
     private Path configFile = Path.of("");
 
+    @Option(
+            names = "--convert-data",
+            description =
+                    "First convert data of feature level 1, as of release 0.1.0 or 0.2.0. Stop all nodes before. It cannot be undone.")
+    private boolean convertsData;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         HeapLimits.setDefaultSoftLimit();
+        NodeConfig config = NodeConfig.load(configFile);
+        if (convertsData) {
+            StoredLevels.convertData(config);
+        }
         CompletableFuture<@Nullable Node> startedNode = new CompletableFuture<>();
         Thread shutdownHook = new Thread(() -> closeAndExit(startedNode), "shutdown");
         Runtime.getRuntime().addShutdownHook(shutdownHook);
         try {
-            startedNode.complete(Node.start(configFile));
+            startedNode.complete(Node.start(config));
         } finally {
             if (!startedNode.isDone()) {
                 Runtime.getRuntime().removeShutdownHook(shutdownHook);

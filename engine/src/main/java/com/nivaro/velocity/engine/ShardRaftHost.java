@@ -4,7 +4,6 @@ import com.nivaro.velocity.engine.context.PeerMessageType;
 import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.upgrade.FeatureGate;
-import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.raft.context.RaftHost;
 
 /** The part of {@link RaftHost} that needs no state of the replica: its messages, and the condition of its node. */
@@ -40,11 +39,6 @@ abstract class ShardRaftHost implements RaftHost {
     @Override
     public boolean isReachable(int nodeId) {
         return context.host().isReachable(nodeId);
-    }
-
-    @Override
-    public boolean isGenerationExchangeEnabled() {
-        return context.host().getFeatureGate().isLevelActive(FeatureRange.SECOND_LEVEL);
     }
 
     @Override

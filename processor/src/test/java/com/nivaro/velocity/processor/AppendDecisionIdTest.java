@@ -31,7 +31,7 @@ class AppendDecisionIdTest {
     @Test
     @ExpectedToFail(message = "payouts at the first feature level")
     void keepsTheIdsOfSuchAStreamFromBeforeTheFinalization() {
-        SuccessorRules rules = SuccessorRules.FIRST_LEVEL;
+        SuccessorRules rules = new SuccessorRules(false, true);
         Schema original =
                 addStreams(addStreams(FIRST, rules, "charges", "payouts"), rules, "charges", "deposits", "payouts");
         Schema restored = addStreams(FIRST, rules, "charges", "deposits", "payouts");
@@ -65,7 +65,7 @@ class AppendDecisionIdTest {
     }
 
     private static Schema addStreams(Schema previous, String... names) {
-        return addStreams(previous, SuccessorRules.SECOND_LEVEL, names);
+        return addStreams(previous, SuccessorRules.DEFAULTS, names);
     }
 
     private static Schema addStreams(Schema previous, SuccessorRules rules, String... names) {

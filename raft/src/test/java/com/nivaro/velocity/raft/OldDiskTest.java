@@ -10,8 +10,6 @@ import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.raft.context.RaftOptions;
 import com.nivaro.velocity.raft.log.FileIdentity;
 import com.nivaro.velocity.raft.log.GenerationHistory;
-import com.nivaro.velocity.raft.log.HardState;
-import com.nivaro.velocity.raft.message.Message;
 import com.nivaro.velocity.raft.quorum.Member;
 import com.nivaro.velocity.raft.quorum.Membership;
 import java.util.List;
@@ -246,31 +244,6 @@ class OldDiskTest {
         group.getNode(3).start(VERIFIED);
         group.runForMillis(OBSERVATION_MILLIS);
         group.commitValue(3);
-    }
-
-    @Test
-    void writesOnlyTheFirstLevelUntilAnyReplicaHasSeenTheSecond() {
-        group = new TestGroup(RaftOptions.DEFAULTS, "a", "b", "c");
-        group.nodes.forEach(node -> node.isGenerationExchangeEnabled = false);
-        group.isMessageLost = (_, message) -> {
-            assertThat(message).isNotInstanceOfAny(Message.GenerationRequest.class, Message.GenerationResponse.class);
-            return false;
-        };
-        group.commitValue(1);
-        group.nodes.forEach(node -> node.start(VERIFIED));
-        commitForSeveralGenerations();
-        group.nodes.forEach(node ->
-                assertThat(HardState.decode(node.getHardState()).epoch()).isPositive());
-
-        Runnable previousMachine = moveSecondNode();
-        group.isMessageLost = (_, _) -> false;
-        group.getNode(1).isGenerationExchangeEnabled = true;
-        commitForSeveralGenerations();
-        commitWithoutThirdNode();
-        group.getNode(1).isRunning = false;
-        previousMachine.run();
-        group.getNode(3).start(VERIFIED);
-        assertWaitsForFirstNode();
     }
 
     /** Starts node 2 on another machine, and returns the action that starts it on the first one again. */

@@ -34,7 +34,7 @@ public final class TestNode implements RaftHost, LogStorage {
     long failbackOffsetNanos;
     public boolean isMarkedVerified;
     public boolean hasDamagedCheckpoint;
-    public boolean isGenerationExchangeEnabled = true;
+
     FileIdentity fileIdentity = new FileIdentity(1, 1);
     int suspensionPeerId;
     int storageReadCount;
@@ -159,11 +159,6 @@ public final class TestNode implements RaftHost, LogStorage {
     @Override
     public boolean hasRecentInput(int nodeId) {
         return hasPeerInput.test(nodeId);
-    }
-
-    @Override
-    public boolean isGenerationExchangeEnabled() {
-        return isGenerationExchangeEnabled;
     }
 
     @Override

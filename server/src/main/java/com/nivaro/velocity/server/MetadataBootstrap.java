@@ -4,7 +4,6 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.VelocityException;
-import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.server.config.ConfigException;
 import com.nivaro.velocity.server.config.DataDirectory;
 import com.nivaro.velocity.server.config.NodeConfig;
@@ -75,7 +74,6 @@ final class MetadataBootstrap {
         MetadataSnapshot stored = new MetadataFile(disk.directory().getMetadataFile()).readSnapshot();
         if (stored != null) {
             requireMembership(stored.state());
-            requireSupportedLevels(stored.state());
             disk.finishFounding();
             return stored;
         }
@@ -122,7 +120,6 @@ final class MetadataBootstrap {
             return true;
         }
         if (proposal != null) {
-            requireSupportedLevels(proposal);
             emptyNode.adoptState(proposal);
             LOGGER.info(
                     "node {} starts the restored cluster as {}",
@@ -180,7 +177,7 @@ final class MetadataBootstrap {
             return false;
         }
         requireMembership(newest);
-        requireSupportedLevels(newest);
+        StoredLevels.requireSupport(config, newest);
         emptyNode.adoptState(newest);
         return true;
     }
@@ -190,13 +187,6 @@ final class MetadataBootstrap {
         if (!message.equals(loggedMessage)) {
             loggedMessage = message;
             LOGGER.warn("{}", message);
-        }
-    }
-
-    private void requireSupportedLevels(MetadataState state) {
-        FeatureRange supported = config.environment().supportedLevels();
-        if (!supported.supportsLevels(state.featureLevels())) {
-            throw new ConfigException(supported.describeMismatch(config.nodeId(), state.featureLevels()));
         }
     }
 

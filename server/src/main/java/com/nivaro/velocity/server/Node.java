@@ -166,6 +166,7 @@ public final class Node implements AutoCloseable {
         NodeTls tls = config.tlsFiles() == null ? null : register(new NodeTls(config.tlsFiles(), self.host()));
         NodeIdentity identity = NodeIdentity.fromConfig(config);
         NodeRestore.requireNoPartialRestore(config.dataDirectory());
+        StoredLevels.requireSupport(config);
         DataDirectory directory = register(DataDirectory.open(config.dataDirectory(), identity));
         byte[] fingerprint = identity.computeClusterFingerprint();
         String localServer = getLocalServer(self, tls);
@@ -215,10 +216,8 @@ public final class Node implements AutoCloseable {
         StorageThreads threads =
                 register(new StorageThreads(view.getLayout().getPartitionCount(), config.shardCount()));
         CheckpointTransfers transfers = new CheckpointTransfers(context, checkpoints.partitions(), threads);
-        BackupServer backups = register(new BackupServer(() -> new BackupSettings(
-                        config.security().getSecretFingerprint(),
-                        view.getState().schemas())
-                .withMetadata(view.getState())));
+        BackupServer backups = register(new BackupServer(
+                () -> BackupSettings.fromMetadata(config.security().getSecretFingerprint(), view.getState())));
         register(() -> shards.forEach(ShardThread::stopThread));
         ReplicaManager replicas = register(new ReplicaManager(
                 context, new ReplicaManager.Storage(storage, checkpoints, log, threads, transfers, backups), shards));

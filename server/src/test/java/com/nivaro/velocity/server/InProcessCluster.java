@@ -189,6 +189,16 @@ public final class InProcessCluster implements AutoCloseable {
         supportedLevels.put(nodeId, levels);
     }
 
+    /** Returns the size and the modification time of everything in the node's data directory. */
+    public Map<Path, String> describeFiles(int nodeId) throws IOException {
+        try (Stream<Path> paths = Files.walk(directory.resolve("data-" + nodeId))) {
+            return paths.collect(Collectors.toMap(
+                    path -> path,
+                    path -> path.toFile().length() + " bytes at "
+                            + path.toFile().lastModified()));
+        }
+    }
+
     public NodeConfig loadConfig(int nodeId) {
         return NodeConfig.load(
                 getConfigFile(nodeId),

@@ -19,13 +19,10 @@ import com.nivaro.velocity.server.metadata.ClusterView;
 import com.nivaro.velocity.server.network.peer.NodeHello;
 import java.io.IOException;
 import java.net.Socket;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -35,10 +32,10 @@ import org.junit.jupiter.api.io.TempDir;
 /** Real nodes whose builds support different feature levels. */
 @Tag("extended")
 final class RollingUpgradeTest {
-    private static final FeatureRange OLD_RELEASE = new FeatureRange(1, 1);
-    private static final FeatureRange NEW_RELEASE = new FeatureRange(1, 2);
-    private static final FeatureRange NEXT_RELEASE = new FeatureRange(2, 3);
-    private static final MetadataCommand FINALIZE = new MetadataCommand.FinalizeUpgrade(2);
+    private static final FeatureRange OLD_RELEASE = new FeatureRange(2, 2);
+    private static final FeatureRange NEW_RELEASE = new FeatureRange(2, 3);
+    private static final FeatureRange NEXT_RELEASE = new FeatureRange(3, 4);
+    private static final MetadataCommand FINALIZE = new MetadataCommand.FinalizeUpgrade(3);
 
     @TempDir
     Path directory;
@@ -68,7 +65,7 @@ final class RollingUpgradeTest {
                         installRelease(nodeId, release);
                         traffic.waitForRefunds(20);
                     }
-                    assertThat(client.getMetadata().featureLevels()).isEqualTo(FeatureLevels.FIRST);
+                    assertThat(client.getMetadata().featureLevels()).isEqualTo(FeatureLevels.createFinalized(2));
                 }
                 finalizeUpgrade(client);
                 refunds = traffic.waitForRefunds(20);
@@ -86,20 +83,23 @@ final class RollingUpgradeTest {
             waitUntil(
                     "finalization names the old node",
                     () -> String.valueOf(catchThrowable(() -> client.submitMetadataCommand(FINALIZE, false)))
-                            .endsWith("feature level 2 needs every node: node 3 supports 1, so upgrade it"));
-            assertStartIsRefused(3, NEXT_RELEASE, "the cluster is at feature level 1, but node 3 supports 2 to 3");
+                            .endsWith("feature level 3 needs every node: node 3 supports 2, so upgrade it"));
+            assertStartIsRefused(3, NEXT_RELEASE, "the cluster is at feature level 2, but node 3 supports 3 to 4");
             installRelease(3, NEW_RELEASE);
             finalizeUpgrade(client);
 
-            String mismatch = "the cluster requires feature level 2, but node 3 supports 1";
+            String mismatch = "the cluster requires feature level 3, but node 3 supports 2";
             assertStartIsRefused(3, OLD_RELEASE, mismatch);
-            assertHelloIsRefused(3, FeatureLevels.FIRST, mismatch);
+            assertHelloIsRefused(3, FeatureLevels.createFinalized(2), mismatch);
             cluster.deleteData(3, "");
             assertThatThrownBy(() -> cluster.startNode(3)).hasMessageStartingWith(mismatch);
             assertThat(directory.resolve("data-3/metadata")).doesNotExist();
 
+            cluster.setSupportedLevels(3, new FeatureRange(1, 3));
+            assertHelloIsRefused(
+                    3, FeatureLevels.FIRST, "the cluster is at feature level 1, but node 1 supports 2 to 3");
             cluster.setSupportedLevels(3, NEXT_RELEASE);
-            assertHelloIsRefused(3, new FeatureLevels(2, 3), "requires feature level 3, but node 1 supports 1 to 2");
+            assertHelloIsRefused(3, new FeatureLevels(3, 4), "requires feature level 4, but node 1 supports 2 to 3");
             cluster.startAllNodes();
         }
     }
@@ -113,30 +113,21 @@ final class RollingUpgradeTest {
     /** The leader may still hold the report of a node's previous process, and then refuses. */
     private static void finalizeUpgrade(VelocityClient client) {
         waitUntil(
-                "level 2 is active on every node",
+                "level 3 is active on every node",
                 () -> catchThrowable(() -> client.submitMetadataCommand(FINALIZE, false)) == null
                         && client.getStatus().nodes().stream()
                                 .allMatch(node ->
-                                        node.counters().getOrDefault(FeatureLevels.ACTIVE_LEVEL_COUNTER, 0L) == 2));
+                                        node.counters().getOrDefault(FeatureLevels.ACTIVE_LEVEL_COUNTER, 0L) == 3));
     }
 
     private void assertStartIsRefused(int nodeId, FeatureRange release, String expectedMessage) throws IOException {
         cluster.stopNode(nodeId);
         cluster.setSupportedLevels(nodeId, release);
-        Map<Path, String> files = describeFiles(nodeId);
+        Map<Path, String> files = cluster.describeFiles(nodeId);
         assertThatThrownBy(() -> cluster.startNode(nodeId))
                 .isInstanceOf(ConfigException.class)
                 .hasMessageStartingWith(expectedMessage);
-        assertThat(describeFiles(nodeId)).isEqualTo(files);
-    }
-
-    private Map<Path, String> describeFiles(int nodeId) throws IOException {
-        try (Stream<Path> paths = Files.walk(directory.resolve("data-" + nodeId))) {
-            return paths.collect(Collectors.toMap(
-                    path -> path,
-                    path -> path.toFile().length() + " bytes at "
-                            + path.toFile().lastModified()));
-        }
+        assertThat(cluster.describeFiles(nodeId)).isEqualTo(files);
     }
 
     /** Sends node 1 the HELLO of a node whose metadata has {@code levels}. */

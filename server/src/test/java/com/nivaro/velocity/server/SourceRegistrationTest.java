@@ -1,13 +1,11 @@
 package com.nivaro.velocity.server;
 
-import static com.nivaro.velocity.server.InProcessCluster.NODE_IDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.client.Credential;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,22 +64,6 @@ final class SourceRegistrationTest {
                         () -> client.registerSourceAsync(STREAM, "b", "sixth", false)
                                 .join()
                                 .equals("fifth"));
-            }
-        }
-    }
-
-    @Test
-    void storesNothingAtTheFirstFeatureLevel(@TempDir Path directory) throws IOException {
-        try (InProcessCluster cluster = new InProcessCluster(directory, "shutdown_delay: 0ms\n")) {
-            NODE_IDS.forEach(nodeId -> cluster.setSupportedLevels(nodeId, new FeatureRange(1, 1)));
-            cluster.startAllNodes();
-            try (VelocityClient client = cluster.connectClient()) {
-                for (String value : List.of("first", "second")) {
-                    assertThat(client.registerSourceAsync(STREAM, "a", value, true)
-                                    .join())
-                            .isEqualTo(value);
-                }
-                assertThat(client.getMetadata().registrations()).isEmpty();
             }
         }
     }

@@ -161,10 +161,7 @@ final class FaultInjector {
                 yield () -> {};
             }
             case RETURN_TO_PREVIOUS_MACHINE -> {
-                // At the first level the peers exchange no disk generations, without which this fault loses writes.
-                if (cluster.getFeatureActivation().isActiveOnAllNodes()) {
-                    rebootFaults.moveAndReturn(node, peers.getFirst(), peers.getLast());
-                }
+                rebootFaults.moveAndReturn(node, peers.getFirst(), peers.getLast());
                 yield () -> {};
             }
             case DAMAGED_CHECKPOINTS -> {

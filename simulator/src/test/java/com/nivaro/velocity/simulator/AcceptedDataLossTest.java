@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes 1 and 2 lose their disks while node 3 is behind, so partitions move backwards by different amounts. */
 @ParameterizedClass(name = "featureLevel={0}")
-@ValueSource(ints = {FeatureRange.FIRST_LEVEL, FeatureRange.SECOND_LEVEL})
+@ValueSource(ints = {FeatureRange.SECOND_LEVEL, FeatureRange.THIRD_LEVEL})
 class AcceptedDataLossTest {
     private static final int PARTITION_COUNT = ClusterSettings.DEFAULTS.partitionCount();
     private static final int LAGGING_NODE_ID = 3;
@@ -57,18 +57,17 @@ class AcceptedDataLossTest {
         loseDisks();
         acceptDataLoss(1);
 
-        scenario.assertSecondLevelFix(() -> assertThat(isIncomplete(true, 1)).isTrue());
+        assertThat(isIncomplete(true, 1)).isTrue();
         assertThat(readCount(false, 0, new Bounds(0, List.of(keptPosition)), 1)).isEqualTo(2);
         assertThat(readCount(true, 1, Bounds.LINEARIZABLE, 1)).isEqualTo(7);
-        scenario.assertSecondLevelFix(() -> assertThat(readCount(true, 1, new Bounds(0, List.of(keptPosition)), 1))
-                .isEqualTo(7));
+        assertThat(readCount(true, 1, new Bounds(0, List.of(keptPosition)), 1)).isEqualTo(7);
         assertTokenIsRefused(lostPosition);
         assertNewEventsCountOnce();
 
         restartFromCheckpoints();
         assertTokenIsRefused(lostPosition);
         assertThat(readCount(false, 0, new Bounds(0, List.of(keptPosition)), 1)).isEqualTo(2 + PARTITION_COUNT);
-        scenario.assertSecondLevelFix(() -> assertThat(isIncomplete(true, 1)).isTrue());
+        assertThat(isIncomplete(true, 1)).isTrue();
         assertThat(isIncomplete(true, 2)).isFalse();
         assertThat(isIncomplete(false, 1)).isFalse();
     }
@@ -83,7 +82,7 @@ class AcceptedDataLossTest {
         assertTokenIsRefused(lostPosition);
         scenario.runForMillis(10_000);
 
-        cluster.getFeatureActivation().activateSecondLevel();
+        cluster.getFeatureActivation().activateHighestLevel();
         scenario.runForMillis(300);
         for (SimulatedNode node : cluster.getNodes()) {
             assertThat(readCount(true, 1, new Bounds(0, List.of(keptPosition)), node.getId()))
@@ -115,7 +114,7 @@ class AcceptedDataLossTest {
             }
             lostPositions.add(position);
         }
-        scenario.assertSecondLevelFix(() -> assertThat(responses).hasOnlyElementsOfType(Refusal.class));
+        assertThat(responses).hasOnlyElementsOfType(Refusal.class);
     }
 
     @Test
@@ -130,7 +129,7 @@ class AcceptedDataLossTest {
 
         assertThat(readCount(false, 0, Bounds.LINEARIZABLE, 1)).isEqualTo(7);
         assertThat(readCount(true, 1, Bounds.LINEARIZABLE, 1)).isEqualTo(2);
-        scenario.assertSecondLevelFix(() -> assertThat(isIncomplete(true, 1)).isTrue());
+        assertThat(isIncomplete(true, 1)).isTrue();
         assertNewEventsCountOnce();
     }
 
@@ -175,9 +174,7 @@ class AcceptedDataLossTest {
                 cluster.getNode(LAGGING_NODE_ID).start();
             }
             acceptDataLoss(1 + random.nextInt(2));
-            if (scenario.hasSecondLevel()) {
-                assertTotalsAreExactOrIncomplete();
-            }
+            assertTotalsAreExactOrIncomplete();
             assertNewEventsCountOnce();
         }
     }

@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 1 owns the card's partition, and node 2 the merchant's. */
 @ParameterizedClass(name = "featureLevel={0}")
-@ValueSource(ints = {FeatureRange.FIRST_LEVEL, FeatureRange.SECOND_LEVEL})
+@ValueSource(ints = {FeatureRange.SECOND_LEVEL, FeatureRange.THIRD_LEVEL})
 class ClockScenariosTest {
     private static final long DAY_MILLIS = 86_400_000;
 
@@ -65,7 +65,7 @@ class ClockScenariosTest {
 
         assertThat(readCard(1).aggregates().isTimeUncertain()).isTrue();
         assertRefusedForTime(scenario.createCharge(5));
-        if (errorMillis > 0 && scenario.hasSecondLevel()) {
+        if (errorMillis > 0) {
             Append charge = createTimedCharge();
             Appended answer = (Appended) scenario.sendOnce(charge, 3 - scenario.getOwnerId(0));
             assertThat(answer.values()).containsExactly(1L, 5L, 2L, 10L);
@@ -95,11 +95,8 @@ class ClockScenariosTest {
             scenario.runForMillis(400);
         }
 
-        if (scenario.hasSecondLevel()) {
-            assertThat(scenario.append(createTimedCharge()).values()).containsExactly(1L, 5L, 2L, 10L);
-        } else {
-            assertRefusedForTime(createTimedCharge());
-        }
+        assertThat(scenario.append(createTimedCharge()).values()).containsExactly(1L, 5L, 2L, 10L);
+
         assertThat(listProblems()).anyMatch(problem -> problem.contains("clocks disagree"));
         scenario.cluster.getNodes().forEach(node -> node.setClockOffsetMillis(0));
         auditHistory();
@@ -118,16 +115,12 @@ class ClockScenariosTest {
         scenario.cluster.getNodes().forEach(node -> node.setClockOffsetMillis(DAY_MILLIS - 10_000));
         scenario.runForMillis(1_000);
 
-        if (scenario.hasSecondLevel()) {
-            assertThat(scenario.append(createTimedCharge()).aggregates().isTimeUncertain())
-                    .isTrue();
-        } else {
-            assertRefusedForTime(createTimedCharge());
-        }
+        assertThat(scenario.append(createTimedCharge()).aggregates().isTimeUncertain())
+                .isTrue();
+
         assertRefusedForTime(scenario.createCharge(5));
         for (int nodeId = 1; nodeId <= 3; nodeId++) {
-            assertThat(readCard(nodeId).values())
-                    .isEqualTo(scenario.hasSecondLevel() ? List.of(1L, 5L, 2L, 10L) : List.of(0L, 0L, 1L, 5L));
+            assertThat(readCard(nodeId).values()).isEqualTo(List.of(1L, 5L, 2L, 10L));
             assertThat(readCard(nodeId).aggregates().isTimeUncertain()).isTrue();
         }
         assertThat(listProblems()).anyMatch(problem -> problem.contains("clocks have stepped ahead"));

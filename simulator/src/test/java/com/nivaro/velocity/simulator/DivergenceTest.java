@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The scenarios have three partitions on three nodes. Node 1 owns partition 0 at first. */
 @ParameterizedClass(name = "featureLevel={0}")
-@ValueSource(ints = {FeatureRange.FIRST_LEVEL, FeatureRange.SECOND_LEVEL})
+@ValueSource(ints = {FeatureRange.SECOND_LEVEL, FeatureRange.THIRD_LEVEL})
 class DivergenceTest {
     /** More than the interval between digest commands, and the time that a replica waits for a confirmation. */
     private static final long DETECTION_MILLIS = 7_000;
@@ -50,7 +50,6 @@ class DivergenceTest {
         }
     }
 
-    /** The first level does not compare window values, so its scenario is finalized after the divergence. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void rebuildsAReplicaWhoseWindowTablesAloneAreWrong(int nodeId) {
@@ -60,7 +59,6 @@ class DivergenceTest {
             scenario.cluster.getNodes().forEach(SimulatedNode::requestCheckpoints);
             scenario.runForMillis(500);
             scenario.cluster.getDivergences().repeatWindowInputs(scenario.cluster.getNode(nodeId), 0);
-            scenario.cluster.getFeatureActivation().activateSecondLevel();
 
             scenario.runForMillis(DETECTION_MILLIS);
 
@@ -168,7 +166,6 @@ class DivergenceTest {
     void letsNoCopyOutvoteAReplicaBeforeItsWindowsHaveBeenCompared() {
         Scenario scenario = Scenario.startAtFeatureLevel(featureLevel);
         try (var _ = scenario.simulation) {
-            scenario.cluster.getFeatureActivation().activateSecondLevel();
             restartNodesWithEmptyNode3(scenario);
             // This is less than the time until the next digest command.
             scenario.runForMillis(3_000);
@@ -189,7 +186,6 @@ class DivergenceTest {
     void confirmsNoCopyThatLacksAKeyOfAFollower() {
         Scenario scenario = Scenario.startAtFeatureLevel(featureLevel);
         try (var _ = scenario.simulation) {
-            scenario.cluster.getFeatureActivation().activateSecondLevel();
             String merchant = scenario.findKey(1);
             long now = scenario.append(scenario.simulation.workload.createCharge(merchant, merchant, 5))
                     .asOf();
@@ -211,13 +207,10 @@ class DivergenceTest {
     /** Node 6 replaces node 3, a copy of node 1. As a learner it agrees with those two, while node 2 is down. */
     @Test
     void letsNoFormerLearnerOutvoteAReplicaThatHasNeverConfirmedItsCopy() {
-        Scenario scenario = new Scenario(ClusterSettings.DEFAULTS.withNodeCounts(3, 6), cluster -> {
-            if (featureLevel == FeatureRange.FIRST_LEVEL) {
-                cluster.getFeatureActivation().disableActivation();
-            }
-        });
+        Scenario scenario = new Scenario(
+                ClusterSettings.DEFAULTS.withNodeCounts(3, 6),
+                cluster -> cluster.getFeatureActivation().holdAtLevel(featureLevel));
         try (var _ = scenario.simulation) {
-            scenario.cluster.getFeatureActivation().activateSecondLevel();
             appendAcrossTwoDigestCommands(scenario);
             scenario.cluster.listHolders(0).forEach(SimulatedNode::requestCheckpoints);
             scenario.runForMillis(500);

@@ -2,7 +2,6 @@ package com.nivaro.velocity.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.simulator.cluster.SimulatedNode;
 import com.nivaro.velocity.simulator.history.ClockTolerance;
@@ -12,7 +11,8 @@ import com.nivaro.velocity.simulator.history.Operation.ReadEvent;
 import com.nivaro.velocity.simulator.history.Response;
 import com.nivaro.velocity.simulator.history.Response.EventLookup;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 2 acknowledges a charge on another machine, and then returns to the disk and the marker of its first. */
 class PreviousMachineTest {
@@ -23,18 +23,9 @@ class PreviousMachineTest {
         scenario.simulation.close();
     }
 
-    @Test
-    void keepsAnAcknowledgedWriteAtTheSecondLevel() {
-        assertWriteSurvivesReturn(FeatureRange.SECOND_LEVEL);
-    }
-
-    @Test
-    @ExpectedToFail(message = "the acknowledged charge")
-    void keepsAnAcknowledgedWriteAtTheFirstLevel() {
-        assertWriteSurvivesReturn(FeatureRange.FIRST_LEVEL);
-    }
-
-    private void assertWriteSurvivesReturn(int featureLevel) {
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureRange.SECOND_LEVEL, FeatureRange.THIRD_LEVEL})
+    void keepsAnAcknowledgedWrite(int featureLevel) {
         scenario = Scenario.startAtFeatureLevel(featureLevel);
         SimulatedNode holder = scenario.cluster.getNode(1);
         SimulatedNode moved = scenario.cluster.getNode(2);

@@ -2,7 +2,6 @@ package com.nivaro.velocity.simulator;
 
 import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.simulator.cluster.ClusterSettings;
 import com.nivaro.velocity.simulator.cluster.Network;
@@ -113,19 +112,6 @@ final class Scenario implements AutoCloseable {
 
     int getOwnerId(int partition) {
         return cluster.findOwner(partition).getId();
-    }
-
-    boolean hasSecondLevel() {
-        return cluster.getFeatureActivation().isActiveOnAllNodes();
-    }
-
-    /** Requires that {@code assertion} passes at the second feature level, and fails at the first, as a known issue. */
-    void assertSecondLevelFix(Runnable assertion) {
-        if (hasSecondLevel()) {
-            assertion.run();
-        } else {
-            assertThatThrownBy(assertion::run).isInstanceOf(AssertionError.class);
-        }
     }
 
     @Override

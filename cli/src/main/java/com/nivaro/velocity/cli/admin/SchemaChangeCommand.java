@@ -12,7 +12,6 @@ import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.SchemaRisk;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.VelocityException;
-import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Set;
@@ -70,12 +69,6 @@ abstract class SchemaChangeCommand extends ClientCommand {
                 || (source.backfills() && needsBackfill(client, state));
         SchemaReport report = new SchemaReport(isNew ? next.getVersion() : current.getVersion());
         if (isNew) {
-            if (allowsNewDecisionIds) {
-                new UpgradeStatus(
-                                client.getMetadata().featureLevels(),
-                                client.getStatus().nodes())
-                        .requireSupport(FeatureRange.SECOND_LEVEL, SchemaRisk.NEW_DECISION_IDS.getOptionName());
-            }
             SchemaEffects effects = new SchemaEffects(current, next, listAllowedRisks(), state.partitions());
             SchemaChanges changes = new SchemaChanges(current, next, state.partitions());
             if (changes.getMemoryBytes() > 0) {

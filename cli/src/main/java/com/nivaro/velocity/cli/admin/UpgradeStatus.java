@@ -38,15 +38,6 @@ record UpgradeStatus(FeatureLevels levels, List<ClusterStatus.Node> nodes) {
         }
     }
 
-    /** Throws if a node is known to lack {@code level}, and so could not decode a command with {@code optionName}. */
-    void requireSupport(int level, String optionName) {
-        List<Integer> olderIds = listNodeIds(range -> range != null && range.maxLevel() < level);
-        if (!olderIds.isEmpty()) {
-            throw new IllegalArgumentException(
-                    "%s needs nodes %s to run the new release; upgrade them first".formatted(optionName, olderIds));
-        }
-    }
-
     ClientCommand.Output createOutput() {
         ObjectNode json = JsonNodeFactory.instance
                 .objectNode()
@@ -99,7 +90,7 @@ record UpgradeStatus(FeatureLevels levels, List<ClusterStatus.Node> nodes) {
                 .toList();
     }
 
-    /** Returns null for a node that is unreachable, or of release 0.1.0. */
+    /** Returns null for a node that is unreachable. */
     private static @Nullable FeatureRange findRange(ClusterStatus.Node node) {
         Long minLevel = node.counters().get(MIN_LEVEL_COUNTER);
         Long maxLevel = node.counters().get(MAX_LEVEL_COUNTER);

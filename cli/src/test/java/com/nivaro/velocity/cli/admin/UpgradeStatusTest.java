@@ -24,15 +24,6 @@ final class UpgradeStatusTest {
     }
 
     @Test
-    void namesTheNodesThatCannotDecodeAnOption() {
-        UpgradeStatus status =
-                new UpgradeStatus(FeatureLevels.FIRST, List.of(createNode(1, 2), createNode(2, 1), createNode(3, 0)));
-
-        status.requireSupport(1, "--old");
-        assertThatThrownBy(() -> status.requireSupport(2, "--new")).hasMessageStartingWith("--new needs nodes [2] ");
-    }
-
-    @Test
     void asksToRepeatAnInterruptedFinalization() {
         UpgradeStatus status = new UpgradeStatus(new FeatureLevels(1, 2), List.of(createNode(1, 2), createNode(2, 2)));
 

@@ -7,8 +7,6 @@ import com.nivaro.velocity.processor.format.StateDigest;
 import com.nivaro.velocity.processor.state.ReplicaFlag;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.codec.ByteReader;
-import com.nivaro.velocity.protocol.codec.ByteWriter;
-import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.raft.RaftReplica;
 import java.util.HashMap;
 import java.util.List;
@@ -44,7 +42,7 @@ public final class DigestComparison {
 
     private record Sample(long offset, long value) {}
 
-    /** {@code recordHash} is null from release 0.2.0. */
+    /** {@code recordHash} is null from a node that has yet to learn of feature level 2. */
     private record Vote(
             Sample sample,
             boolean isCopy,
@@ -67,7 +65,7 @@ public final class DigestComparison {
     /** See {@link ReplicaFlag#COPIED}. */
     private boolean isCopy;
 
-    /** Whether agreement on {@link #ownSample} confirms a copy. The first feature level compares no window values. */
+    /** Whether agreement on {@link #ownSample} confirms a copy.  */
     private boolean isSampleComplete;
 
     private long sampleCount;
@@ -112,7 +110,7 @@ public final class DigestComparison {
         hasMismatch = isOutvoted || flags.contains(ReplicaFlag.DISPUTED);
         quarantineNanos = nowNanos;
         nextVerificationNanos = nowNanos;
-        updateProbing();
+        digest.setWritesProbes(true);
     }
 
     public void receiveSample(int fromNodeId, ByteReader body, long nowNanos) {
@@ -121,7 +119,7 @@ public final class DigestComparison {
                 new Vote(
                         new Sample(body.readVarLong(), body.readLong()),
                         body.readBoolean(),
-                        body.hasRemaining() && body.readBoolean(),
+                        body.readBoolean(),
                         body.hasRemaining() ? body.readLong() : null));
         compareSamples(nowNanos);
     }
@@ -178,8 +176,7 @@ public final class DigestComparison {
         hasServed |= findQuarantineReason(nowNanos) == null;
         if (digest.getSampleOffset() != ownSample.offset()) {
             ownSample = new Sample(digest.getSampleOffset(), digest.getSampleValue());
-            isSampleComplete = digest.hasSampledAllWindows(listOtherVoterIds())
-                    || !(isSecondLevelActive() || state.hasActiveRules());
+            isSampleComplete = digest.hasSampledAllWindows(listOtherVoterIds());
             nextSendNanos = nowNanos;
             hasUnconfirmedInterval |= !isIntervalConfirmed || (hasServed && digest.getSampleCount() > sampleCount + 1);
             // The sample of a restored checkpoint is from before this process sent any delta.
@@ -195,7 +192,6 @@ public final class DigestComparison {
         }
         if (nowNanos >= nextVerificationNanos) {
             nextVerificationNanos = nowNanos + VERIFICATION_INTERVAL_NANOS;
-            updateProbing();
             verifyWindows(nowNanos);
             if (!raft.isOwner()) {
                 digest.clearPeerProbes();
@@ -208,16 +204,11 @@ public final class DigestComparison {
         }
     }
 
-    private void updateProbing() {
-        digest.setWritesProbes(isSecondLevelActive());
-    }
-
     /** Sends one batch per digest command. A copy and its source can both lack a key that only this replica has. */
     private void sendProbes() {
         int ownerNodeId = raft.getOwnerNodeId();
         if ((probedEpoch != raft.getEpoch() || probedOffset != ownSample.offset())
                 && !hasMismatch
-                && isSecondLevelActive()
                 && ownerNodeId != NodeAddress.NO_NODE
                 && context.messenger().isWritable(ownerNodeId)
                 && votesByNodeId.values().stream().anyMatch(Vote::isCopy)) {
@@ -234,10 +225,6 @@ public final class DigestComparison {
         return raft.getVoterIds().stream()
                 .filter(nodeId -> nodeId != context.config().nodeId())
                 .toList();
-    }
-
-    private boolean isSecondLevelActive() {
-        return context.host().getFeatureGate().isLevelActive(FeatureRange.SECOND_LEVEL);
     }
 
     private void verifyWindows(long nowNanos) {
@@ -259,16 +246,13 @@ public final class DigestComparison {
     private void sendSample(long nowNanos) {
         for (NodeAddress node : context.getLayout().getHolders(partition)) {
             if (node.id() != context.config().nodeId() && context.messenger().isWritable(node.id())) {
-                ByteWriter body = context.messenger()
+                context.messenger()
                         .beginMessage(PeerMessageType.DIGEST_SAMPLE, node.id(), partition)
                         .writeVarLong(ownSample.offset())
                         .writeLong(ownSample.value())
                         .writeBoolean(isCopy)
-                        // Release 0.2.0 ignores the rest of the message.
-                        .writeBoolean(findQuarantineReason(nowNanos) != null);
-                if (isSecondLevelActive()) {
-                    body.writeLong(digest.getSampleRecordHash());
-                }
+                        .writeBoolean(findQuarantineReason(nowNanos) != null)
+                        .writeLong(digest.getSampleRecordHash());
                 context.messenger().endMessage();
             }
         }

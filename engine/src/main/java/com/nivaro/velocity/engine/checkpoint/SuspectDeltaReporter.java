@@ -4,7 +4,6 @@ import com.nivaro.velocity.engine.context.PeerMessageType;
 import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.codec.ByteReader;
-import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 
@@ -55,9 +54,7 @@ public final class SuspectDeltaReporter {
 
     /** Sends to every replica of a destination, because only its owner answers. */
     void poll(long nowNanos) {
-        if (!isPending()
-                || nowNanos < nextSendNanos
-                || !context.host().getFeatureGate().isLevelActive(FeatureRange.SECOND_LEVEL)) {
+        if (!isPending() || nowNanos < nextSendNanos) {
             return;
         }
         nextSendNanos = nowNanos + SEND_INTERVAL_NANOS;

@@ -11,7 +11,7 @@ public enum PeerMessageType {
     CLOCK_REQUEST(2),
     /**
      * The reply: the sender's wall clock, whether it observes a jump of two clocks, the request's body, and a {@code
-     * WallClockStep.Report}, which release 0.2.0 neither sends nor reads.
+     * WallClockStep.Report}.
      */
     CLOCK_REPLY(20),
     /** The reply to a {@link #BATCH_REQUEST}: the trimmed sequence number and a batch of deltas. */
@@ -33,23 +33,23 @@ public enum PeerMessageType {
     LOGGED_WRITES(8),
     /** A reply: incarnation, and the response frames of writes that were not logged, with sequence numbers as ids. */
     REFUSED_WRITES(9),
-    /** Between the replicas of one partition: the offset of the last applied digest command, the digest there, and whether the state is an unconfirmed copy. From level 2 also whether it is quarantined, and the hash of the last interval's records. */
+    /** Between the replicas of one partition: the offset of the last applied digest command, the digest there, and whether the state is an unconfirmed copy. Then whether it is quarantined, and the hash of the last interval's records. */
     DIGEST_SAMPLE(21),
-    /** From a follower to its owner, from level 2, while another voter is an unconfirmed copy: a batch of {@code WindowProbes}. */
+    /** From a follower to its owner, while another voter is an unconfirmed copy: a batch of {@code WindowProbes}. */
     DIGEST_PROBES(36),
 
-    /** From a diverged replica to the owner of every partition, from level 2: its partition, and the id of the report. */
+    /** From a diverged replica to the owner of every partition: its partition, and the id of the report. */
     SUSPECT_DELTAS(30),
 
     /** The reply, once the destination has labelled its totals: the destination, and the id of the report. */
     SUSPECT_DELTAS_LOGGED(31),
     /**
-     * From a destination's owner to a source's replica, from level 2: the destination, and the sequence number, source offset and
+     * From a destination's owner to a source's replica: the destination, and the sequence number, source offset and
      * checksum of the last run that it has applied. A mismatch is answered with {@link #SUSPECT_DELTAS}.
      */
     DELIVERED_CHECKSUM(35),
 
-    /** From a replica to its owner, from level 2 unless that is itself: a read waits for log time to advance. The body is empty. */
+    /** From a replica to its owner: a read waits for log time to advance. The body is empty. */
     LOG_TIME_REQUEST(37);
 
     private static final PeerMessageType[] TYPES = values();

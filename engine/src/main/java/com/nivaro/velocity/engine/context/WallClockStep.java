@@ -18,11 +18,9 @@ final class WallClockStep {
      * @param ageMillis the monotonic time since {@link #isStepped} changed, the clock went back or the shard started
      */
     record Report(long stepMillis, long ageMillis) {
-        /** That of a node of release 0.2.0, which sends none. It confirms no step of another node. */
-        static final Report NONE = new Report(0, 0);
 
         static Report read(ByteReader reader) {
-            return reader.hasRemaining() ? new Report(reader.readVarLong(), reader.readVarLong()) : NONE;
+            return new Report(reader.readVarLong(), reader.readVarLong());
         }
 
         void write(ByteWriter writer) {

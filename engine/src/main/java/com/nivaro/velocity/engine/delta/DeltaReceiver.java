@@ -9,8 +9,6 @@ import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
-import com.nivaro.velocity.protocol.upgrade.FeatureGate;
-import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -103,7 +101,7 @@ final class DeltaReceiver {
      * Logs a fetched batch. A source trims only what this partition has committed, so {@code trimmedSequence} is logged
      * unless an operator has accepted the loss of committed entries; the deltas through it are then given up.
      */
-    void receiveBatch(long trimmedSequence, ByteReader batch, FeatureGate featureGate, long nowNanos) {
+    void receiveBatch(long trimmedSequence, ByteReader batch, long nowNanos) {
         int batchBytes = batch.getRemaining();
         DeltaBatchHeader header =
                 DeltaBatchHeader.read(new ByteReader(batch.getArray(), batch.getOffset(), batchBytes));
@@ -117,9 +115,7 @@ final class DeltaReceiver {
         }
         long previousSequence = loggedSequences[source];
         if (trimmedSequence > previousSequence) {
-            if (featureGate.isLevelActive(FeatureRange.SECOND_LEVEL)) {
-                log.addInternalCommand(Inbox::writeInexactCommand, nowNanos);
-            }
+            log.addInternalCommand(Inbox::writeInexactCommand, nowNanos);
             log.addInternalCommand(entry -> state.writeSkipCommand(source, trimmedSequence, entry), nowNanos);
             loggedSequences[source] = trimmedSequence;
         }

@@ -8,8 +8,6 @@ import com.nivaro.velocity.processor.delta.Outbox;
 import com.nivaro.velocity.processor.delta.RunEntry;
 import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.codec.ByteReader;
-import com.nivaro.velocity.protocol.upgrade.FeatureGate;
-import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.raft.RaftReplica;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +27,7 @@ final class DeltaSource {
     final List<Feed> feeds = new ArrayList<>();
 
     private final PeerMessenger messenger;
-    private final FeatureGate featureGate;
+
     private final RaftReplica raft;
     private final ReplicaState replicaState;
     private final Statement statement = new Statement();
@@ -39,14 +37,9 @@ final class DeltaSource {
 
     private long publishedRaftRound;
 
-    DeltaSource(
-            PeerMessenger messenger,
-            FeatureGate featureGate,
-            int partition,
-            RaftReplica raft,
-            ReplicaState replicaState) {
+    DeltaSource(PeerMessenger messenger, int partition, RaftReplica raft, ReplicaState replicaState) {
+
         this.messenger = messenger;
-        this.featureGate = featureGate;
         this.partition = partition;
         this.raft = raft;
         this.replicaState = replicaState;
@@ -95,9 +88,7 @@ final class DeltaSource {
         }
         subscriber.takesRuns = canSendDeltas && feed.sentOffset == outbox.getNewRunsOffset();
         statement.startOffset = subscriber.takesRuns ? feed.sentOffset : 0;
-        boolean hasLostOffsets = statement.startOffset == 0
-                && Timelines.getBaseOffset(publishedOffset) > 0
-                && featureGate.isLevelActive(FeatureRange.SECOND_LEVEL);
+        boolean hasLostOffsets = statement.startOffset == 0 && Timelines.getBaseOffset(publishedOffset) > 0;
         statement.lostOffsets = hasLostOffsets ? replicaState.getState().getLostOffsets() : null;
         subscriber.itemsPrefixOffset = statement.writeHeader(subscriber.statements);
         feed.sentOffset = publishedOffset;

@@ -8,7 +8,6 @@ import com.nivaro.velocity.processor.delta.RunEntry;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
-import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -168,9 +167,7 @@ final class DeltaSubscriber {
         }
         nextRenewalNanos = round + RENEWAL_INTERVAL_NANOS;
         suppliers.selectSuppliers(round);
-        if (context.host().getFeatureGate().isLevelActive(FeatureRange.SECOND_LEVEL)) {
-            summarySources.or(proofs.getSourcesWithUnknownLoss());
-        }
+        summarySources.or(proofs.getSourcesWithUnknownLoss());
         BitSet partitions = new BitSet();
         BitSet ownedPartitions = new BitSet();
         for (DeltaDestination destination : destinations) {

@@ -7,7 +7,6 @@ import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.delta.Outbox;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.codec.ByteReader;
-import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.raft.RaftReplica;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -57,7 +56,7 @@ public final class ReplicaDeltas {
         this.raft = raft;
         this.replicaState = replicaState;
         this.isLogAvailable = isLogAvailable;
-        source = new DeltaSource(context.messenger(), context.host().getFeatureGate(), partition, raft, replicaState);
+        source = new DeltaSource(context.messenger(), partition, raft, replicaState);
         responder = new BatchResponder(context, replicaState);
         trimmer = new OutboxTrimmer(context, partition, raft);
         outboxAge = new OutboxAge(context.getLayout().getPartitionCount());
@@ -119,7 +118,7 @@ public final class ReplicaDeltas {
     }
 
     private void proposeReflectedOffsets(CommandLog log, long maxProvenRound, long nowNanos) {
-        if (context.host().getFeatureGate().isLevelActive(FeatureRange.SECOND_LEVEL) && isLogAvailable.getAsBoolean()) {
+        if (isLogAvailable.getAsBoolean()) {
             Map<Integer, Long> offsets = destination.notices.listUnloggedOffsets(destination.partition, maxProvenRound);
             if (!offsets.isEmpty()) {
                 log.addInternalCommand(
@@ -136,8 +135,7 @@ public final class ReplicaDeltas {
 
     public void receiveBatch(ByteReader body, long nowNanos) {
         if (destination.receiver != null) {
-            destination.receiver.receiveBatch(
-                    body.readCounter(), body, context.host().getFeatureGate(), nowNanos);
+            destination.receiver.receiveBatch(body.readCounter(), body, nowNanos);
         }
     }
 

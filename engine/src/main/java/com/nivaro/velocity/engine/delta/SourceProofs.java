@@ -20,7 +20,7 @@ public final class SourceProofs {
     /** By source, as of its last summary. */
     private final LostOffsets[] lostOffsets;
 
-    /** The sources whose last summary showed a loss without naming its offsets, as at the first feature level. */
+    /** The sources whose last summary showed a loss without naming its offsets, as from a node that has yet to learn of feature level 2. */
     private final BitSet sourcesWithUnknownLoss = new BitSet();
 
     private long lastRound;

@@ -3,7 +3,6 @@ package com.nivaro.velocity.engine.read;
 import com.nivaro.velocity.engine.context.PeerMessageType;
 import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.protocol.NodeAddress;
-import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.raft.RaftReplica;
 import java.util.concurrent.TimeUnit;
 
@@ -28,9 +27,7 @@ final class LogTimeRequester {
         int ownerNodeId = raft.getOwnerNodeId();
         if (nowNanos >= nextRequestNanos
                 && ownerNodeId != NodeAddress.NO_NODE
-                && context.messenger().isWritable(ownerNodeId)
-                && (ownerNodeId == context.config().nodeId()
-                        || context.host().getFeatureGate().isLevelActive(FeatureRange.SECOND_LEVEL))) {
+                && context.messenger().isWritable(ownerNodeId)) {
             nextRequestNanos = nowNanos + REQUEST_INTERVAL_NANOS;
             context.messenger().beginMessage(PeerMessageType.LOG_TIME_REQUEST, ownerNodeId, partition);
             context.messenger().endMessage();

@@ -13,8 +13,6 @@ import com.nivaro.velocity.processor.state.TimeSteps;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.LittleEndian;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
-import com.nivaro.velocity.protocol.upgrade.FeatureGate;
-import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.raft.RaftReplica;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,7 +37,6 @@ public final class EntryProposer implements CommandLog {
 
     private final RaftReplica raft;
     private final ClusterClock clock;
-    private final FeatureGate featureGate;
     private final PartitionState state;
     private final HorizonLag horizonLag;
     private final ByteWriter openEntry = new ByteWriter();
@@ -59,7 +56,6 @@ public final class EntryProposer implements CommandLog {
     EntryProposer(ShardContext context, RaftReplica raft, PartitionState state, HorizonLag horizonLag, long nowNanos) {
         this.raft = raft;
         clock = context.clock();
-        featureGate = context.host().getFeatureGate();
         this.horizonLag = horizonLag;
         this.state = state;
         logTime = state.getLogTime();
@@ -77,35 +73,22 @@ public final class EntryProposer implements CommandLog {
         if (isTimeStepPending || clock.refutes(logTime)) {
             return true;
         }
-        if (!hasSecondLevel()) {
-            return clock.getTimeMillis() - logTime >= RetentionHorizon.MIN_JUMP_MILLIS
-                    && logTime > 0
-                    && state.hasRetention();
-        }
         RetentionHorizon horizon = state.getTimeSteps().getHorizon();
         return (state.hasRetention() && !horizon.hasLag())
                 || horizonLag.computeLagMillis(horizon, state.getLogTime()) != horizon.getLagMillis()
                 || clock.refutes(horizon.getTime(0));
     }
 
-    /** Returns whether the answer to an append can be marked as incomplete, which release 0.2.0 cannot apply. */
-    boolean canLabelAnswers() {
-        return hasSecondLevel();
-    }
-
     /** Proposes the step of {@link #isSteppingTime} once every earlier entry has been applied. */
     void proposeTimeStep(long nowNanos) {
         if (openCommandCount == 0 && proposedEntries.isEmpty()) {
             long time = clock.refutes(logTime) ? clock.getTimeMillis() : Math.max(logTime, clock.getTimeMillis());
-            if (hasSecondLevel()) {
-                RetentionHorizon horizon = state.getTimeSteps().getHorizon();
-                boolean lowersHorizon = time < logTime || clock.refutes(horizon.getTime(0));
-                long lagMillis = horizonLag.computeLagMillis(horizon, logTime);
-                TimeSteps.writeLagCommand(lagMillis, time, lowersHorizon, openEntry);
-                openCommandCount++;
-            }
+            RetentionHorizon horizon = state.getTimeSteps().getHorizon();
+            boolean lowersHorizon = time < logTime || clock.refutes(horizon.getTime(0));
+            long lagMillis = horizonLag.computeLagMillis(horizon, logTime);
+            TimeSteps.writeLagCommand(lagMillis, time, lowersHorizon, openEntry);
             state.writeTimeStepCommand(time, openEntry);
-            openCommandCount++;
+            openCommandCount += 2;
             proposeEntry(nowNanos);
             logTime = time;
             isTimeStepPending = true;
@@ -120,7 +103,7 @@ public final class EntryProposer implements CommandLog {
             proposeEntry(nowNanos);
         }
         stampEntry();
-        if (clock.isDisputed() && !isOpenEntryLabelled && canLabelAnswers()) {
+        if (clock.isDisputed() && !isOpenEntryLabelled) {
             SizePrefix.endContent(openEntry, CommandType.UNCERTAIN_TIME.beginCommand(openEntry));
             openCommandCount++;
             isOpenEntryLabelled = true;
@@ -168,7 +151,7 @@ public final class EntryProposer implements CommandLog {
     }
 
     byte @Nullable [] createStepDownEntry() {
-        if (proposedEntries.isEmpty() || !hasSecondLevel()) {
+        if (proposedEntries.isEmpty()) {
             return null;
         }
         ByteWriter entry = new ByteWriter();
@@ -219,16 +202,12 @@ public final class EntryProposer implements CommandLog {
 
     /** An entry gets its time with its first command, so every command is checked at the time at which it is applied. */
     private void stampEntry() {
-        if (openEntry.getSize() == HEADER_BYTES && !state.hasActiveRules() && hasSecondLevel()) {
+        if (openEntry.getSize() == HEADER_BYTES && !state.hasActiveRules()) {
             EvaluationRules.writeActivation(openEntry);
         }
         if (openCommandCount == 0) {
             isOpenTimeUncertain = clock.isDisputed();
             logTime = isSteppingTime() ? logTime : Math.max(logTime, clock.getTimeMillis());
         }
-    }
-
-    private boolean hasSecondLevel() {
-        return featureGate.isLevelActive(FeatureRange.SECOND_LEVEL);
     }
 }

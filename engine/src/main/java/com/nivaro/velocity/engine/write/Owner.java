@@ -17,7 +17,6 @@ import com.nivaro.velocity.processor.request.PreparedWrite;
 import com.nivaro.velocity.processor.state.PartitionLineage;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Timelines;
-import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.raft.RaftReplica;
 import java.util.Objects;
 import java.util.UUID;
@@ -90,11 +89,10 @@ public final class Owner {
             UUID randomId =
                     new UUID(context.random().nextLong(), context.random().nextLong());
             UUID timelineId = context.timelineIds().selectId(partition, randomId);
-            CommandType type = host.getFeatureGate().isLevelActive(FeatureRange.SECOND_LEVEL)
-                    ? CommandType.START_TIMELINE
-                    : CommandType.FORK;
             proposer.addInternalCommand(
-                    entry -> PartitionLineage.writeForkCommand(type, timelineId, state.getOffset(), entry), nowNanos);
+                    entry -> PartitionLineage.writeForkCommand(
+                            CommandType.START_TIMELINE, timelineId, state.getOffset(), entry),
+                    nowNanos);
         } else if (state.endsWithStepDown()) {
             // An ordinary election has committed those entries, so a later data loss must not move cursors before them.
             addEmptyCommand(nowNanos);
@@ -211,8 +209,7 @@ public final class Owner {
         latches.acquireLatches();
         String timeProblem = clock.findProblem(proposer.getLogTime());
         // A disputed time is a lower bound, so it still supports the events that are not ahead of it.
-        long supportedTime =
-                clock.isDisputed() && proposer.canLabelAnswers() ? clock.getTimeMillis() : PreparedWrite.ANY_TIME;
+        long supportedTime = clock.isDisputed() ? clock.getTimeMillis() : PreparedWrite.ANY_TIME;
         for (PendingWrite write = lookups.pollCompleted(); write != null; write = lookups.pollCompleted()) {
             if (!write.tryStartWork(nowNanos)) {
                 refuseWrite(write, ErrorCode.OVERLOADED, PendingWrite.TIMED_OUT);

@@ -82,7 +82,7 @@ class ClusterClockTest {
     void ignoresRepliesThatWereQueuedDuringAPause() {
         Reading request = readClocks();
         advanceMillis(60_000);
-        clock.addSample(1, new Sample(1, request, readClocks(), request.wallMillis(), false, Report.NONE));
+        clock.addSample(1, new Sample(1, request, readClocks(), request.wallMillis(), false, new Report(0, 0)));
         advanceMillis(0);
         assertThat(clock.isKnown()).isFalse();
     }
@@ -132,7 +132,13 @@ class ClusterClockTest {
     private void addSample(int zoneIndex, long errorMillis) {
         clock.addSample(
                 zoneIndex,
-                new Sample(++requestNumber, readClocks(), readClocks(), trueMillis + errorMillis, false, Report.NONE));
+                new Sample(
+                        ++requestNumber,
+                        readClocks(),
+                        readClocks(),
+                        trueMillis + errorMillis,
+                        false,
+                        new Report(0, 0)));
         advanceMillis(0);
     }
 

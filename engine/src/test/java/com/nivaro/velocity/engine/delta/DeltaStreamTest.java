@@ -11,7 +11,6 @@ import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import com.nivaro.velocity.protocol.upgrade.FeatureGate;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
@@ -58,7 +57,7 @@ class DeltaStreamTest {
         assertThat(countRequestsAt(2)).isOne();
         assertThat(countRequestsAt(10)).isZero();
         assertThat(countRequestsAt(30)).isOne();
-        receiver.receiveBatch(0, new ByteReader(batch), FeatureGate.FIRST_LEVEL, 0);
+        receiver.receiveBatch(0, new ByteReader(batch), 0);
         assertThat(countRequestsAt(60)).isZero();
     }
 
@@ -86,7 +85,7 @@ class DeltaStreamTest {
             countRequestsAt(millis);
         } while (host.takeMessageTypes(3).isEmpty());
 
-        receiver.receiveBatch(0, new ByteReader(batch), FeatureGate.FIRST_LEVEL, 0);
+        receiver.receiveBatch(0, new ByteReader(batch), 0);
         countRequestsAt(millis + 1);
         assertThat(host.takeMessageTypes(3)).as("requests for the next batch").hasSize(1);
     }
@@ -96,10 +95,10 @@ class DeltaStreamTest {
         byte[] first = createNextBatch();
         byte[] second = createNextBatch();
 
-        receiver.receiveBatch(0, new ByteReader(second), FeatureGate.FIRST_LEVEL, 0);
+        receiver.receiveBatch(0, new ByteReader(second), 0);
         assertThat(destination.getOffset()).isZero();
         for (byte[] batch : List.of(first, first, second, first)) {
-            receiver.receiveBatch(0, new ByteReader(batch), FeatureGate.FIRST_LEVEL, 0);
+            receiver.receiveBatch(0, new ByteReader(batch), 0);
         }
 
         assertThat(destination.getOffset()).isEqualTo(2);
@@ -123,7 +122,7 @@ class DeltaStreamTest {
     @Test
     void dropsABatchDuringAStepOfLogTime() {
         isSteppingTime = true;
-        receiver.receiveBatch(0, new ByteReader(createNextBatch()), FeatureGate.FIRST_LEVEL, 0);
+        receiver.receiveBatch(0, new ByteReader(createNextBatch()), 0);
 
         assertThat(receiver.getLoggedSequence(0)).isZero();
     }
@@ -131,11 +130,11 @@ class DeltaStreamTest {
     @Test
     void skipsOnlyTrimmedDeltasThatItHasNotLogged() {
         byte[] batch = createNextBatch();
-        receiver.receiveBatch(0, new ByteReader(batch), FeatureGate.FIRST_LEVEL, 0);
-        receiver.receiveBatch(1, new ByteReader(batch), FeatureGate.FIRST_LEVEL, 0);
+        receiver.receiveBatch(0, new ByteReader(batch), 0);
+        receiver.receiveBatch(1, new ByteReader(batch), 0);
         assertThat(destination.getOffset()).isOne();
 
-        receiver.receiveBatch(5, new ByteReader(batch), FeatureGate.FIRST_LEVEL, 0);
+        receiver.receiveBatch(5, new ByteReader(batch), 0);
         assertThat(destination.getDeliveredSequence(0)).isEqualTo(5);
     }
 
@@ -151,11 +150,11 @@ class DeltaStreamTest {
         TestStates.applyCommand(source, entry -> source.writeSchemaCommand(nextSchema, entry));
         byte[] batch = createNextBatch();
 
-        receiver.receiveBatch(2, new ByteReader(batch), level -> true, 0);
+        receiver.receiveBatch(2, new ByteReader(batch), 0);
         assertThat(destination.getOffset()).isZero();
 
         TestStates.applyCommand(destination, entry -> destination.writeSchemaCommand(nextSchema, entry));
-        receiver.receiveBatch(2, new ByteReader(batch), level -> true, 0);
+        receiver.receiveBatch(2, new ByteReader(batch), 0);
         assertThat(destination.getOffset())
                 .as("the schema, the mark and the skip")
                 .isEqualTo(3);

@@ -11,12 +11,10 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.ReadBounds;
 import com.nivaro.velocity.protocol.frame.Responses;
-import com.nivaro.velocity.protocol.upgrade.FeatureGate;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -122,22 +120,6 @@ class ExpiringEventReadTest {
         sendReads(reader, outageMillis + FIRST_EXPIRY_DELAY_MILLIS);
         assertThatThrownBy(() -> awaitMissedEvents(reader, EVENT_COUNT))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.NO_QUORUM);
-    }
-
-    /** An owner of release 0.2.0 does not know the request for an entry. */
-    @Test
-    void refusesOnAFollowerUntilTheNextEntryAtTheFirstLevel() {
-        BenchmarkShard follower = group.shards.get(1);
-        follower.featureGate = FeatureGate.FIRST_LEVEL;
-        runUntil(firstExpiryTime + EVENT_COUNT);
-
-        sendReads(follower, 0);
-        assertThatThrownBy(() -> awaitMissedEvents(follower, EVENT_COUNT))
-                .hasFieldOrPropertyWithValue("code", ErrorCode.NO_QUORUM);
-
-        group.runTicks(5_000);
-        sendReads(follower, 0);
-        assertThat(awaitMissedEvents(follower, EVENT_COUNT)).hasSize(EVENT_COUNT);
     }
 
     private void runUntil(long time) {

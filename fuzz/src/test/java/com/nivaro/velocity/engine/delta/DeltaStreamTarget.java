@@ -13,7 +13,6 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameType;
-import com.nivaro.velocity.protocol.upgrade.FeatureGate;
 import com.nivaro.velocity.simulator.cluster.SimulatedCluster;
 import java.util.List;
 import java.util.UUID;
@@ -86,7 +85,7 @@ public final class DeltaStreamTarget implements FuzzTarget {
                             OutboxRecord.writeHeader(0, new ByteWriter()).writeBytes(input, 1, input.length - 1);
                     ByteWriter batch = new ByteWriter();
                     state.getOutbox().writeSpilledBatch(0, 0, record.toByteArray(), batch);
-                    receiver.receiveBatch(0, new ByteReader(batch.toByteArray()), FeatureGate.FIRST_LEVEL, 0);
+                    receiver.receiveBatch(0, new ByteReader(batch.toByteArray()), 0);
                 } else {
                     subscriber.receiveStatements(2, body, 0);
                 }

@@ -62,7 +62,7 @@ public final class StateDigest {
         windows = newWindows;
     }
 
-    /** Sets whether {@link #writeCommand} names keys. Release 0.2.0 would leave their values out of its digest. */
+    /** Sets whether {@link #writeCommand} names keys.  */
     public void setWritesProbes(boolean isEnabled) {
         writesProbes = isEnabled;
     }

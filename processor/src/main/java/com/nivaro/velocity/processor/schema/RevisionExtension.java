@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 /**
  * The members that only the second format of a {@link SchemaRevision} stores.
  *
- * @param isAllowed whether the cluster is known to read that format; it is not stored
+ * @param isAllowed whether a revision with an empty extension may have that format too; it is not stored
  * @param earlierRollbackVersion while a version is pending, the rollback version of the one that serves; or 0
  * @param namedStreamIds the streams whose guarded appends get decision ids from the stream's name, not its id
  * @param isRollback whether the version is a rollback that named no target, which a retry must not repeat
@@ -51,7 +51,7 @@ record RevisionExtension(
                 ? IntStream.range(previousCount, streamCount).boxed()
                 : Stream.empty();
         return new RevisionExtension(
-                isAllowed || rules.isSecondLevel(),
+                true,
                 earlierRollbackVersion,
                 Stream.concat(namedStreamIds.stream(), addedIds).toList(),
                 false,
@@ -59,19 +59,16 @@ record RevisionExtension(
     }
 
     RevisionExtension withEarlierRollbackVersion(long version) {
-        return new RevisionExtension(
-                isAllowed, isAllowed ? version : 0, namedStreamIds, isRollback, shortestRetentionMillis);
+        return new RevisionExtension(isAllowed, version, namedStreamIds, isRollback, shortestRetentionMillis);
     }
 
     RevisionExtension withRollbackMark() {
-        return isAllowed
-                ? new RevisionExtension(true, earlierRollbackVersion, namedStreamIds, true, shortestRetentionMillis)
-                : this;
+        return new RevisionExtension(true, earlierRollbackVersion, namedStreamIds, true, shortestRetentionMillis);
     }
 
     /** Records the shorter of {@code formerMillis} and the retention of each of {@code streams}, unless the former is empty. */
     RevisionExtension withRetentions(List<Long> formerMillis, List<StreamDefinition> streams) {
-        if (!isAllowed || formerMillis.isEmpty()) {
+        if (formerMillis.isEmpty()) {
             return this;
         }
         List<Long> shortestMillis = streams.stream()

@@ -62,7 +62,7 @@ public final class Schema {
 
     /** Like {@link #parse}, for the next version. It also refuses a change that is unsafe for stored data. */
     public Schema parseSuccessor(SchemaSource nextSource, String sourceName) {
-        return parseSuccessor(nextSource, sourceName, SuccessorRules.SECOND_LEVEL);
+        return parseSuccessor(nextSource, sourceName, SuccessorRules.DEFAULTS);
     }
 
     public Schema parseSuccessor(SchemaSource nextSource, String sourceName, SuccessorRules rules) {
@@ -182,7 +182,7 @@ public final class Schema {
         return revision.extension().isRollback();
     }
 
-    /** Marks a new version as a rollback that named no target. The first feature level cannot store the mark. */
+    /** Marks a new version as a rollback that named no target. */
     public Schema withRollbackMark() {
         return withExtension(revision.extension().withRollbackMark());
     }
@@ -193,7 +193,7 @@ public final class Schema {
     }
 
     /**
-     * Makes a new version and its successors record the shortest retentions, which the first feature level cannot.
+     * Makes a new version and its successors record the shortest retentions.
      *
      * @param formerMillis by stream id, those of the earlier versions
      */

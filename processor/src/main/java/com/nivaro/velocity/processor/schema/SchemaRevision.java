@@ -41,7 +41,7 @@ record SchemaRevision(
         long nextNumber) {
     private static final int FORMAT_VERSION = 1;
 
-    /** Adds the {@link RevisionExtension}, and shares the time zones. Release 0.2.0 cannot read it. */
+    /** Adds the {@link RevisionExtension}, and shares the time zones.  */
     private static final int SECOND_FORMAT_VERSION = 2;
 
     /** A smaller revision with an empty extension keeps the first format. */

@@ -8,8 +8,6 @@ package com.nivaro.velocity.protocol.upgrade;
  */
 @FunctionalInterface
 public interface FeatureGate {
-    /** For code that runs outside a cluster, whose output every release with feature levels can read. */
-    FeatureGate FIRST_LEVEL = level -> level <= FeatureRange.FIRST_LEVEL;
 
     /** Returns whether every node reads {@code level}, and none can be rolled back below it. Once true, it stays true. */
     boolean isLevelActive(int level);

@@ -6,16 +6,17 @@ import com.nivaro.velocity.protocol.codec.MalformedDataException;
 
 /** The feature levels at which a build can run, both inclusive. */
 public record FeatureRange(int minLevel, int maxLevel) {
+    /** The level of data that releases 0.1.0 and 0.2.0 stored. It is read and converted, but never written. */
     public static final int FIRST_LEVEL = 1;
 
-    /** The messages, commands and files that release 0.3.0 added, which 0.2.0 cannot read. */
+    /** The level of release 0.3.0. */
     public static final int SECOND_LEVEL = 2;
 
     /** The level of release 0.4.0, whose behaviours {@link Feature} names. */
     public static final int THIRD_LEVEL = 3;
 
     /** A release that adds a peer message, a log command or a file format raises {@code maxLevel} by one. */
-    public static final FeatureRange CURRENT_BUILD = new FeatureRange(FIRST_LEVEL, THIRD_LEVEL);
+    public static final FeatureRange CURRENT_BUILD = new FeatureRange(SECOND_LEVEL, THIRD_LEVEL);
 
     /** The names of a node's counters. */
     public static final String MIN_LEVEL_COUNTER = "min_feature_level";
@@ -50,8 +51,9 @@ public record FeatureRange(int minLevel, int maxLevel) {
         return levels.requiredLevel() > maxLevel
                 ? "the cluster requires feature level %s, but node %s supports %s; install a newer release on it"
                         .formatted(levels.requiredLevel(), nodeId, this)
-                : ("the cluster is at feature level %s, but node %s supports %s; install an earlier release on it,"
-                                + " and run `velocity upgrade finalize` before the next upgrade")
+                : ("the cluster is at feature level %s, but node %s supports %s; either run release 0.3.0 on all nodes"
+                                + " and then `velocity upgrade finalize`, or stop all nodes and start each once with"
+                                + " `velocity server --convert-data`")
                         .formatted(levels.activeLevel(), nodeId, this);
     }
 

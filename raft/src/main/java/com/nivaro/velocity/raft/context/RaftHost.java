@@ -55,9 +55,6 @@ public interface RaftHost {
         return 0;
     }
 
-    /** Returns whether every node reads the generations of disks, in messages and in its stored state. */
-    boolean isGenerationExchangeEnabled();
-
     /** Applies a committed entry, in index order. Its commands start at {@code offset} in {@code payload}. */
     void applyEntry(long index, long epoch, byte[] payload, int offset);
 

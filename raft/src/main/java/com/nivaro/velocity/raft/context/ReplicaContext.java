@@ -107,12 +107,10 @@ public final class ReplicaContext {
         generations = stored.generations();
         boolean isLost = hardState.isLost() || recovered.condition() == RecoveredLog.Condition.LOST;
         boolean isMarkerVoid = isLost || (generations != null && generations.isSuspect());
-        boolean isMarkedVerified = !isMarkerVoid && recovered.condition() == RecoveredLog.Condition.VERIFIED;
+        isMarkerUnconfirmed = !isMarkerVoid && recovered.condition() == RecoveredLog.Condition.VERIFIED;
         suspensionPeerId = isMarkerVoid ? NO_NODE : recovered.suspensionPeerId();
-        isMarkerUnconfirmed = isMarkedVerified && (generations != null || host.isGenerationExchangeEnabled());
-        isVerified = isMarkedVerified && !isMarkerUnconfirmed;
         if (!hasMarker()) {
-            storage.setVerified(isVerified);
+            storage.setVerified(false);
         }
         if (generations != null) {
             boolean isCopied = !hasMarker()
@@ -213,7 +211,7 @@ public final class ReplicaContext {
         hardStateSequence = writes.recordWrite(storage.saveHardState(new StoredState(state, generations).encode()));
     }
 
-    /** Returns null before the second feature level. */
+    /** Returns null until the first generation of a new or converted disk has begun. */
     public @Nullable GenerationState getGenerations() {
         return generations;
     }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The bytes of {@link LogStorage#saveHardState}.
  *
- * @param generations null before the second feature level, in which case the bytes are those of {@code hardState}
+ * @param generations null on a new or converted disk, in which case the bytes are those of {@code hardState}
  */
 public record StoredState(HardState hardState, @Nullable GenerationState generations) {
     /** Versions 1 and 2 are those of {@link HardState}. */

@@ -185,8 +185,7 @@ public final class FollowerProgress {
             batch = new EntryBatch(needsCheckpoint ? log.getLastPosition() : log.getPosition(nextIndex - 1), List.of());
         }
         context.rounds.startPiggybackedRound(nowNanos);
-        // The flag has the same feature level as the generation exchange.
-        boolean reportsMissingState = context.host.isStateMissing() && context.host.isGenerationExchangeEnabled();
+        boolean reportsMissingState = context.host.isStateMissing();
         context.send(
                 nodeId,
                 new Append(

@@ -17,8 +17,6 @@ import java.util.TreeSet;
  * Lets the peers of a replica remember how far its disk has come, which exposes an old copy even if a marker vouches for
  * it. A peer replaces the generation that it has stored only by that of a history which contains it. Each side sends
  * only durable state. See {@code journal/bugs/data-loss/return-to-previous-machine.md}.
- *
- * <p>Before the second feature level nothing is stored or sent, and every peer counts as having compared.
  */
 public final class GenerationExchange {
     private static final int ELECTION_TIMEOUTS_PER_GENERATION = 5;
@@ -49,7 +47,7 @@ public final class GenerationExchange {
 
     /** Returns whether {@code peerId} has had the chance to report this disk as old, and the reverse. */
     public boolean hasCompared(int peerId) {
-        return !isActive() || comparedPeerIds.contains(peerId);
+        return comparedPeerIds.contains(peerId);
     }
 
     public boolean hasComparedWithAllVoters() {
@@ -59,11 +57,11 @@ public final class GenerationExchange {
 
     /** Returns whether {@code peerId} would know of a start of this replica on another machine, and knows of none. */
     public boolean isVouchedBy(int peerId) {
-        return !isActive() || vouchingPeerIds.contains(peerId);
+        return vouchingPeerIds.contains(peerId);
     }
 
     public boolean hasStoredGeneration(int peerId) {
-        return !isActive() || getState().peerGenerations().containsKey(peerId);
+        return getState().peerGenerations().containsKey(peerId);
     }
 
     public boolean isVouched() {
@@ -106,11 +104,9 @@ public final class GenerationExchange {
 
     /** Continues above the generations of lost disks, after accepted data loss has started the timeline of {@code epoch}. */
     public void startTimeline(long epoch) {
-        if (isActive()) {
-            startGenerationAfter(Math.max(
-                    getState().history().getLatest().number(),
-                    epoch / Timelines.EPOCHS_PER_TIMELINE * GENERATIONS_PER_TIMELINE));
-        }
+        startGenerationAfter(Math.max(
+                getState().history().getLatest().number(),
+                epoch / Timelines.EPOCHS_PER_TIMELINE * GENERATIONS_PER_TIMELINE));
     }
 
     /** Returns whether {@code request} has shown this disk to be old. */
@@ -147,9 +143,6 @@ public final class GenerationExchange {
     }
 
     public void poll() {
-        if (!isActive()) {
-            return;
-        }
         if (context.isVerified && isGenerationDue()) {
             nextGenerationNanos =
                     context.activeNanos + ELECTION_TIMEOUTS_PER_GENERATION * context.options.electionTimeoutNanos();
@@ -224,10 +217,6 @@ public final class GenerationExchange {
         context.saveGenerations(
                 getState().withHistory(GenerationHistory.startAfter(baseNumber, context.random.nextLong())));
         retransmitNanos = context.activeNanos;
-    }
-
-    private boolean isActive() {
-        return context.getGenerations() != null || context.host.isGenerationExchangeEnabled();
     }
 
     /** The first call begins the generation of this start. */

@@ -14,6 +14,7 @@ import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.frame.BackupStep;
 import com.nivaro.velocity.protocol.frame.BackupTicket;
+import com.nivaro.velocity.server.metadata.FirstLevelMetadata;
 import com.nivaro.velocity.storage.backup.BackupCatalog;
 import com.nivaro.velocity.storage.backup.BackupDirectory;
 import com.nivaro.velocity.storage.backup.BackupReceiver;
@@ -169,6 +170,11 @@ public final class BackupRun {
         runStep(ticket, BackupStep.BEGIN, nodeIds);
         runStep(ticket, BackupStep.END_DELIVERIES, nodeIds);
         MetadataState metadata = getResult(client.getMetadataAsync());
+        if (FirstLevelMetadata.needsConversion(metadata)) {
+            throw new VelocityException(
+                    ErrorCode.INCOMPATIBLE,
+                    "the cluster is at feature level 1; back it up with the `velocity` command of its own release");
+        }
         Instant cutTime = getResult(client.readClusterTimeAsync(stepTimeout));
         long commandTimeMillis = System.currentTimeMillis();
         runStep(ticket, BackupStep.END_WRITES, nodeIds);
@@ -191,14 +197,14 @@ public final class BackupRun {
         } finally {
             copiedBytes += download.getCopiedBytes();
         }
-        BackupSettings settings = BackupSettings.decode(results.getFirst().settings())
-                .withMetadata(metadata)
-                .withCommandTime(commandTimeMillis);
+        long secretFingerprint =
+                BackupSettings.decode(results.getFirst().settings()).secretFingerprint();
+        BackupSettings settings =
+                BackupSettings.fromMetadata(secretFingerprint, metadata).withCommandTime(commandTimeMillis);
         var catalog = new BackupCatalog(
                 layout.getClusterId(),
                 target.findNextSequence(),
-                // The settings of the first level have no field for commandTimeMillis.
-                settings.isSecondLevel() ? cutTime : settings.computeLostSince(cutTime),
+                cutTime,
                 settings.encode(),
                 results.stream().map(BackupReceiver.Result::files).toList());
         target.commitBackup(catalog);

@@ -7,7 +7,6 @@ import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
-import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.server.config.ConfigException;
 import com.nivaro.velocity.server.config.NodeConfig;
 import java.time.Instant;
@@ -16,49 +15,35 @@ import java.util.List;
 /**
  * What a backup records about its cluster, apart from the partitions. It never holds the secret itself.
  *
- * @param isSecondLevel whether the cluster had that feature level; otherwise release 0.2.0 can read the settings
- * @param origin that of the cluster; the first level stores none, and has numbered decision ids
- * @param commandTimeMillis the wall clock of the command's machine at the cut; {@code Long.MAX_VALUE} at the first level
+ * @param origin that of the cluster
+ * @param commandTimeMillis the wall clock of the command's machine at the cut, or {@code Long.MAX_VALUE} if it is unknown
  */
 public record BackupSettings(
-        long secretFingerprint,
-        List<SchemaSource> schemas,
-        boolean isSecondLevel,
-        RestoreOrigin origin,
-        long commandTimeMillis) {
-    private static final int FORMAT_VERSION = 2;
-    private static final int SECOND_LEVEL_FORMAT_VERSION = 3;
-    private static final RestoreOrigin NUMBERED_ORIGIN = RestoreOrigin.NONE.withNumberedDecisionIds();
+        long secretFingerprint, List<SchemaSource> schemas, RestoreOrigin origin, long commandTimeMillis) {
+    private static final int FORMAT_VERSION = 3;
 
-    /** Returns settings of the first level. {@link #withMetadata} completes them. */
-    public BackupSettings(long secretFingerprint, List<SchemaSource> schemas) {
-        this(secretFingerprint, schemas, false, true);
-    }
+    /** The format of feature level 1, which has neither {@code origin} nor {@code commandTimeMillis}. */
+    private static final int FIRST_LEVEL_FORMAT_VERSION = 2;
 
-    /** Returns settings without a {@code commandTimeMillis}. */
-    public BackupSettings(
-            long secretFingerprint, List<SchemaSource> schemas, boolean isSecondLevel, boolean hasNumberedDecisionIds) {
-        this(
-                secretFingerprint,
-                schemas,
-                isSecondLevel,
-                hasNumberedDecisionIds ? NUMBERED_ORIGIN : RestoreOrigin.NONE,
-                Long.MAX_VALUE);
+    private static final RestoreOrigin FIRST_LEVEL_ORIGIN = new RestoreOrigin(true, false, false, true, 0);
+
+    /** Returns the settings of a cluster with {@code state}, without a {@code commandTimeMillis}. */
+    public static BackupSettings fromMetadata(long secretFingerprint, MetadataState state) {
+        return new BackupSettings(secretFingerprint, state.schemas(), computeOrigin(state), Long.MAX_VALUE);
     }
 
     public static BackupSettings decode(byte[] encoded) {
         ByteReader reader = new ByteReader(encoded);
         int version = reader.readByte();
-        if (version != FORMAT_VERSION && version != SECOND_LEVEL_FORMAT_VERSION) {
+        if (version != FORMAT_VERSION && version != FIRST_LEVEL_FORMAT_VERSION) {
             throw new MalformedDataException("the backup's settings have version=%s, but this release reads %s and %s"
-                    .formatted(version, FORMAT_VERSION, SECOND_LEVEL_FORMAT_VERSION));
+                    .formatted(version, FIRST_LEVEL_FORMAT_VERSION, FORMAT_VERSION));
         }
         BackupSettings settings = new BackupSettings(
                 reader.readLong(),
                 reader.readList(SchemaSource::read),
-                version == SECOND_LEVEL_FORMAT_VERSION,
-                version == FORMAT_VERSION ? NUMBERED_ORIGIN : RestoreOrigin.read(reader),
-                version == FORMAT_VERSION ? Long.MAX_VALUE : reader.readLong());
+                version == FORMAT_VERSION ? RestoreOrigin.read(reader) : FIRST_LEVEL_ORIGIN,
+                version == FORMAT_VERSION ? reader.readLong() : Long.MAX_VALUE);
         reader.requireEnd();
         if (settings.schemas.isEmpty()) {
             throw new MalformedDataException("the backup's settings have no schema");
@@ -77,11 +62,11 @@ public record BackupSettings(
     }
 
     public BackupSettings withSchemas(List<SchemaSource> newSchemas) {
-        return new BackupSettings(secretFingerprint, newSchemas, isSecondLevel, origin, commandTimeMillis);
+        return new BackupSettings(secretFingerprint, newSchemas, origin, commandTimeMillis);
     }
 
     BackupSettings withCommandTime(long timeMillis) {
-        return new BackupSettings(secretFingerprint, schemas, isSecondLevel, origin, timeMillis);
+        return new BackupSettings(secretFingerprint, schemas, origin, timeMillis);
     }
 
     /**
@@ -90,16 +75,6 @@ public record BackupSettings(
      */
     public Instant computeLostSince(Instant cutTime) {
         return Instant.ofEpochMilli(Math.min(cutTime.toEpochMilli(), commandTimeMillis));
-    }
-
-    public BackupSettings withMetadata(MetadataState state) {
-        boolean hasSecondLevel = state.featureLevels().activeLevel() >= FeatureRange.SECOND_LEVEL;
-        return new BackupSettings(
-                secretFingerprint,
-                state.schemas(),
-                hasSecondLevel,
-                hasSecondLevel ? computeOrigin(state) : NUMBERED_ORIGIN,
-                Long.MAX_VALUE);
     }
 
     /** A restore resets the count of losses, so the origin must record that the order of streams may be lost. */
@@ -117,19 +92,16 @@ public record BackupSettings(
                 origin.hasNumberedDecisionIds(),
                 origin.hasOtherSecret() || (secretFingerprint != 0 && secretFingerprint != restoredFingerprint),
                 origin.isOfFirstRelease() || isOfFirstRelease,
-                origin.isOfFirstLevel() || !isSecondLevel,
+                origin.isOfFirstLevel(),
                 lostSinceMillis);
     }
 
     public byte[] encode() {
         ByteWriter writer = new ByteWriter()
-                .writeByte(isSecondLevel ? SECOND_LEVEL_FORMAT_VERSION : FORMAT_VERSION)
+                .writeByte(FORMAT_VERSION)
                 .writeLong(secretFingerprint)
                 .writeList(schemas, SchemaSource::write);
-        if (isSecondLevel) {
-            origin.write(writer);
-            writer.writeLong(commandTimeMillis);
-        }
-        return writer.toByteArray();
+        origin.write(writer);
+        return writer.writeLong(commandTimeMillis).toByteArray();
     }
 }

@@ -62,7 +62,11 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     public Path getMetadataFile() {
-        return path.resolve("metadata");
+        return getMetadataFile(path);
+    }
+
+    public static Path getMetadataFile(Path dataDirectory) {
+        return dataDirectory.resolve("metadata");
     }
 
     public Path getProbeFile() {

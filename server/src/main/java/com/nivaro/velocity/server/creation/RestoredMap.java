@@ -42,6 +42,10 @@ public final class RestoredMap {
         file = new MetadataFile(config.dataDirectory().resolve("restored-metadata"));
     }
 
+    public MetadataFile getFile() {
+        return file;
+    }
+
     public void writeProposal(MetadataSnapshot snapshot) throws IOException {
         file.writeSnapshot(snapshot);
     }

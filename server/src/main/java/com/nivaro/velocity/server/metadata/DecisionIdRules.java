@@ -8,8 +8,6 @@ import com.nivaro.velocity.processor.schema.SuccessorRules;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.RestoreOrigin;
 import com.nivaro.velocity.protocol.SchemaRisk;
-import com.nivaro.velocity.protocol.ServiceHistory;
-import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -22,21 +20,9 @@ final class DecisionIdRules {
     private DecisionIdRules() {}
 
     static SuccessorRules selectRules(MetadataState state) {
-        boolean isSecondLevel = state.featureLevels().activeLevel() >= FeatureRange.SECOND_LEVEL;
         return new SuccessorRules(
-                isSecondLevel,
-                isSecondLevel && !getOrigin(state).hasNumberedDecisionIds(),
+                !getOrigin(state).hasNumberedDecisionIds(),
                 getOrigin(state).lostSinceMillis() == 0 && state.getLossCount() == 0);
-    }
-
-    /** Must be part of the commit that activates the second feature level. */
-    static MetadataState keepNumberedIds(MetadataState state) {
-        ServiceHistory history = state.serviceHistory();
-        return state.withServiceHistory(new ServiceHistory(
-                history.metadataTimeline(),
-                history.highestTimeline(),
-                history.unservedPartitions(),
-                history.restoreOrigin().withNumberedDecisionIds()));
     }
 
     /** Returns why {@code next} could give a lost guarded append another decision id, or null. */
@@ -84,9 +70,7 @@ final class DecisionIdRules {
         if (getOrigin(state).isOfFirstLevel()) {
             return "was restored from a backup that precedes `velocity upgrade finalize` or follows accepted data loss";
         }
-        boolean hasNumberedIds = state.featureLevels().activeLevel() < FeatureRange.SECOND_LEVEL
-                || getOrigin(state).hasNumberedDecisionIds();
-        return hasNumberedIds && state.getLossCount() > 0
+        return getOrigin(state).hasNumberedDecisionIds() && state.getLossCount() > 0
                 ? "began before release 0.3.0 and has accepted data loss"
                 : null;
     }

@@ -9,7 +9,6 @@ import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.NodeState;
 import com.nivaro.velocity.protocol.PlannedMove;
 import com.nivaro.velocity.protocol.VelocityException;
-import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -40,12 +39,7 @@ final class MetadataCommands {
     }
 
     private static MetadataState recordBackup(MetadataState state, LastBackup reported, Observations observations) {
-        LastBackup merged = reported.mergeRecord(state.lastBackup(), observations.getWallClockMillis());
-        // The first level's encoding has no maxAgeCutTimeMillis.
-        return state.withLastBackup(
-                state.featureLevels().activeLevel() < FeatureRange.SECOND_LEVEL
-                        ? merged.withMaxAgeCutTime(merged.cutTimeMillis())
-                        : merged);
+        return state.withLastBackup(reported.mergeRecord(state.lastBackup(), observations.getWallClockMillis()));
     }
 
     private static MetadataState rebalanceNodes(

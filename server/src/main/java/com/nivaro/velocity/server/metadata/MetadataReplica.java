@@ -4,7 +4,6 @@ import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.upgrade.FeatureGate;
-import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.raft.RaftReplica;
 import com.nivaro.velocity.raft.context.RaftHost;
 import com.nivaro.velocity.raft.context.RaftOptions;
@@ -127,18 +126,15 @@ final class MetadataReplica implements RaftHost {
     }
 
     @Override
-    public boolean isGenerationExchangeEnabled() {
-        return featureGate.isLevelActive(FeatureRange.SECOND_LEVEL);
-    }
-
-    @Override
     public FeatureGate getFeatureGate() {
         return featureGate;
     }
 
     @Override
     public void applyEntry(long index, long epoch, byte[] payload, int offset) {
-        MetadataState state = MetadataState.read(new ByteReader(payload, offset, payload.length - offset));
+        // The log of a converted node can still hold states of level 1.
+        MetadataState state = FirstLevelMetadata.convertState(
+                MetadataState.read(new ByteReader(payload, offset, payload.length - offset)));
         stateConsumer.accept(state);
         commands.onStateApplied(state);
     }

@@ -182,7 +182,7 @@ public final class MetadataService {
                 host.findNewerSchema());
     }
 
-    /** The sender's configured address ends the message, where release 0.2.0 ignores it. */
+    /** The sender's configured address ends the message. */
     private void sendReport(int toNodeId, NodeReport report) {
         NodeAddress ownAddress = findOwnAddress();
         messenger.sendMessage(MessageType.REPORT, toNodeId, writer -> {
@@ -275,7 +275,7 @@ public final class MetadataService {
                     commands,
                     observations,
                     this::adoptState,
-                    level -> level <= durableSnapshot.state().featureLevels().activeLevel(),
+                    level -> durableSnapshot.state().featureLevels().isLevelActive(level),
                     random.nextLong(),
                     nowNanos);
         }

@@ -2,7 +2,6 @@ package com.nivaro.velocity.server.metadata;
 
 import com.nivaro.velocity.processor.change.SchemaEffects;
 import com.nivaro.velocity.processor.compiler.SchemaException;
-import com.nivaro.velocity.processor.definition.AggregateDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.LossCounts;
@@ -12,7 +11,6 @@ import com.nivaro.velocity.protocol.SchemaRisk;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
-import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -43,13 +41,7 @@ public record SchemaCommands(Schema knownSchema, boolean hasSecret) {
             throw createRefusal("the change is based on schema version=%s, but the cluster has version=%s; run it again"
                     .formatted(baseVersion, sources.size()));
         }
-        Schema next = compileVersion(state, command);
-        if (state.featureLevels().activeLevel() < FeatureRange.SECOND_LEVEL && hasFilterOfSecondLevel(next)) {
-            throw createRefusal(
-                    command.sourceName()
-                            + ": a new filter that uses doubles or orders strings beyond U+D7FF needs `velocity upgrade finalize` first");
-        }
-        return storeRevision(state, next);
+        return storeRevision(state, compileVersion(state, command));
     }
 
     /** Returns the state with {@code compiled}, which a node or a partition has, if the state has lost that revision. */
@@ -117,14 +109,6 @@ public record SchemaCommands(Schema knownSchema, boolean hasSecret) {
             next = next.withRollbackMark();
         }
         return next.isPending() && command.allowedRisks().contains(SchemaRisk.REFUSALS) ? next.completeSwitch() : next;
-    }
-
-    private static boolean hasFilterOfSecondLevel(Schema schema) {
-        return schema.getDeclaredStreams().stream()
-                .flatMap(stream -> stream.keys().stream())
-                .flatMap(key -> key.aggregates().stream())
-                .map(AggregateDefinition::filter)
-                .anyMatch(filter -> filter != null && filter.usesStandardComparisons());
     }
 
     /** Returns false if {@link #compactVersions} keeps every text once a version is added to {@code sources}. */

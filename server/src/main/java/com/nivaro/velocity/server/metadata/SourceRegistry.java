@@ -6,7 +6,6 @@ import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.SourceRegistration;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -21,10 +20,6 @@ final class SourceRegistry {
     private SourceRegistry() {}
 
     static MetadataState registerSource(MetadataState state, MetadataCommand.RegisterSource command) {
-        if (state.featureLevels().activeLevel() < FeatureRange.SECOND_LEVEL) {
-            throw new VelocityException(
-                    ErrorCode.INVALID_INPUT, "a registration needs feature level " + FeatureRange.SECOND_LEVEL);
-        }
         List<SourceRegistration> stored = state.registrations();
         SourceRegistration added = command.registration();
         SourceRegistration replaced = added.findMatch(stored);

@@ -5,7 +5,6 @@ import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.upgrade.FeatureLevels;
-import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -39,9 +38,7 @@ final class UpgradeFinalizer {
                     ErrorCode.INVALID_INPUT,
                     "feature level %s needs every node: %s".formatted(level, String.join("; ", obstacles)));
         }
-        boolean leavesFirstLevel = isStoredEverywhere && levels.activeLevel() == FeatureRange.FIRST_LEVEL;
-        MetadataState next = leavesFirstLevel ? DecisionIdRules.keepNumberedIds(state) : state;
-        return next.withFeatureLevels(new FeatureLevels(
+        return state.withFeatureLevels(new FeatureLevels(
                 isStoredEverywhere ? level : levels.activeLevel(), Math.max(level, levels.requiredLevel())));
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.RestoreOrigin;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.BackupTicket;
@@ -49,7 +50,8 @@ final class BackupKeepAliveTest {
         EventLoopGroup loops =
                 NettyTransport.createEventLoopGroup(1, new DefaultThreadFactory("test"), System::nanoTime);
         try (var storage = new CheckpointStorage(directory.resolve("state"), CheckpointOptions.createUnpaced(1));
-                var server = new BackupServer(() -> new BackupSettings(0, List.of()), nowNanos::get);
+                var server = new BackupServer(
+                        () -> new BackupSettings(0, List.of(), RestoreOrigin.NONE, Long.MAX_VALUE), nowNanos::get);
                 var command = Executors.newSingleThreadExecutor();
                 var listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
             listener.setSoTimeout(60_000);

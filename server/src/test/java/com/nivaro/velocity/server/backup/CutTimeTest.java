@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.client.VelocityClient;
-import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.restore.NodeRestore;
 import com.nivaro.velocity.server.restore.StoredBackups;
@@ -61,17 +60,6 @@ final class CutTimeTest {
         cluster.startAllNodes();
         Instant earliestTime = Instant.now().minus(TOLERANCE);
         assertThat(takeBackup().cutTime()).isAfter(earliestTime.plus(CLOCK_OFFSET));
-        Instant endTime = Instant.now();
-
-        assertThat(restoreBackup().getLostSince()).isBetween(earliestTime, endTime);
-    }
-
-    @Test
-    void limitsTheLostIntervalAtTheFirstFeatureLevel() throws Exception {
-        InProcessCluster.NODE_IDS.forEach(nodeId -> cluster.setSupportedLevels(nodeId, new FeatureRange(1, 1)));
-        cluster.startAllNodes();
-        Instant earliestTime = Instant.now().minus(TOLERANCE);
-        takeBackup();
         Instant endTime = Instant.now();
 
         assertThat(restoreBackup().getLostSince()).isBetween(earliestTime, endTime);

@@ -13,7 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class OverlappingBackupsTest {
     private static final long HOUR_MILLIS = 3_600_000;
@@ -56,20 +56,16 @@ final class OverlappingBackupsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 26, 3", "2, 1, 2"})
-    void storesTheCutTimeOfTheLimitFromTheSecondFeatureLevel(
-            int level, long expectedHours, long expectedCutMillis, @TempDir Path directory) throws IOException {
+    @ValueSource(ints = {FeatureRange.SECOND_LEVEL, FeatureRange.THIRD_LEVEL})
+    void storesTheCutTimeOfTheLimit(int level, @TempDir Path directory) throws IOException {
         try (var cluster = new InProcessCluster(directory, "shutdown_delay: 0ms\n")) {
-            List.of(1, 2, 3).forEach(nodeId -> cluster.setSupportedLevels(nodeId, new FeatureRange(1, level)));
+            List.of(1, 2, 3).forEach(nodeId -> cluster.setSupportedLevels(nodeId, new FeatureRange(level, level)));
             cluster.startAllNodes();
             try (VelocityClient client = cluster.connectClient()) {
                 for (LastBackup backup : List.of(new LastBackup(1, 26 * HOUR_MILLIS), new LastBackup(3, 0))) {
                     client.submitMetadataCommand(new MetadataCommand.RecordBackup(backup), false);
                 }
-                assertRecorded(
-                        client,
-                        new LastBackup(2, HOUR_MILLIS),
-                        new LastBackup(3, expectedHours * HOUR_MILLIS, expectedCutMillis));
+                assertRecorded(client, new LastBackup(2, HOUR_MILLIS), new LastBackup(3, HOUR_MILLIS, 2));
             }
         }
     }

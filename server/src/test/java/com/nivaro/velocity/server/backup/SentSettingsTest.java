@@ -43,7 +43,7 @@ final class SentSettingsTest {
             BackupSettings settings = BackupSettings.decode(
                     download.downloadFiles(TIMEOUT, () -> {}).getFirst().settings());
 
-            assertThat(settings.isSecondLevel()).isTrue();
+            assertThat(settings.origin().isOfFirstLevel()).isFalse();
             assertThat(settings.origin().hasNumberedDecisionIds()).isFalse();
         }
     }

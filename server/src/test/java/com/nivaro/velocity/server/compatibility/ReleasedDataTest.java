@@ -8,7 +8,6 @@ import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.PackedText;
-import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.SchemaRisk;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -17,9 +16,12 @@ import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.RawConnection;
+import com.nivaro.velocity.server.StoredLevels;
+import com.nivaro.velocity.server.config.ConfigException;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.restore.NodeRestore;
 import com.nivaro.velocity.server.restore.StoredBackups;
+import com.nivaro.velocity.storage.wal.MarkerFile;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -38,6 +40,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
@@ -61,6 +64,8 @@ import tools.jackson.databind.node.ObjectNode;
 @ValueSource(strings = {ReleasedDataTest.FIRST_RELEASE, "0.2.0", "0.3.0"})
 final class ReleasedDataTest {
     static final String FIRST_RELEASE = "0.1.0";
+
+    private static final Set<String> FIRST_LEVEL_RELEASES = Set.of(FIRST_RELEASE, "0.2.0");
 
     private static final int REFUND_DECISION_ID = 3;
 
@@ -103,7 +108,7 @@ final class ReleasedDataTest {
     @Test
     void servesDataDirectoriesBeforeAndAfterItRewritesThem() throws Exception {
         createCluster(UUID.fromString(recording.get("cluster_id").asString()));
-        extractArchive("cluster.zip", directory);
+        installDataDirectories("cluster.zip");
         cluster.startAllNodes();
         assertNodesFindQuotedKeysForEarlierClients();
         assertRecordedAnswers();
@@ -143,7 +148,7 @@ final class ReleasedDataTest {
     @Test
     void servesARestoredClusterWhoseLossWasNotAcceptedYet() throws Exception {
         createCluster(UUID.fromString(recording.get("restored_cluster_id").asString()));
-        extractArchive("restored.zip", directory);
+        installDataDirectories("restored.zip");
         assertRestoredCluster();
     }
 
@@ -158,6 +163,33 @@ final class ReleasedDataTest {
         InProcessCluster.NODE_IDS.forEach(nodeId -> cluster.setClockOffset(nodeId, Duration.ofMillis(offsetMillis)));
         Files.writeString(directory.resolve("secret"), recording.get("secret").asString());
         Files.writeString(directory.resolve("schema.yaml"), Files.readString(getReleaseFile("schema.yaml")));
+    }
+
+    /**
+     * From level 2 on, a log records the identity of its directory, so extracted ones are known copies and would wait for an
+     * operator. The markers stand for those that an upgrade without a reboot finds.
+     */
+    private void installDataDirectories(String archiveName) throws IOException {
+        extractArchive(archiveName, directory);
+        for (int nodeId : InProcessCluster.NODE_IDS) {
+            if (FIRST_LEVEL_RELEASES.contains(release)) {
+                assertStartIsRefusedWithoutChanges(nodeId);
+                StoredLevels.convertData(cluster.loadConfig(nodeId));
+            } else {
+                ClusterLayout layout = cluster.loadConfig(nodeId).layout();
+                MarkerFile.createVerified(
+                        MarkerFile.getPath(layout.getClusterId(), nodeId),
+                        layout.streamGroups().boxed().toList());
+            }
+        }
+    }
+
+    private void assertStartIsRefusedWithoutChanges(int nodeId) throws IOException {
+        Map<Path, String> files = cluster.describeFiles(nodeId);
+        assertThatThrownBy(() -> cluster.startNode(nodeId))
+                .isInstanceOf(ConfigException.class)
+                .hasMessageContainingAll("feature level 1", "0.3.0", "upgrade finalize", "--convert-data");
+        assertThat(cluster.describeFiles(nodeId)).isEqualTo(files);
     }
 
     /** The recorded schema tests a hash and has a YAML tag. */
@@ -263,7 +295,8 @@ final class ReleasedDataTest {
             assertThat(bindKey(partitionCount, key, otherHash)).isEqualTo(ErrorCode.IDENTITY_CONFLICT);
             assertThat(bindKey(partitionCount, key, hash)).isNull();
             assertThat(bindKey(partitionCount, "unused", otherHash)).isNull();
-            assertThat(client.getSchema().streams()).allMatch(SchemaDescriptor.Stream::mayHaveQuotedKeys);
+            assertThat(client.getSchema().streams())
+                    .allMatch(stream -> stream.mayHaveQuotedKeys() == FIRST_LEVEL_RELEASES.contains(release));
         }
     }
 

@@ -10,7 +10,6 @@ import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.SchemaRisk;
 import com.nivaro.velocity.protocol.SchemaSource;
-import com.nivaro.velocity.protocol.upgrade.FeatureLevels;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -35,17 +34,20 @@ class FormerRetentionsTest {
     private MetadataState state = MetadataState.createInitial(new ClusterLayout(new UUID(1, 2), 2, NODES), FIRST_TEXT)
             .withSchemas(List.of(FIRST.getSource()));
 
+    /** Whether versions are stored as release 0.2.0 did, without the former retentions. */
+    private boolean isFirstLevel;
+
     @ParameterizedTest
     @CsvSource({"0, 110, true", "50000, 15, true", "0, 110, false"})
     void remembersARetentionWhoseTextIsCompacted(int commentLength, int versionCount, boolean isFinalized) {
-        FeatureLevels finalized = state.featureLevels();
-        state = state.withFeatureLevels(isFinalized ? finalized : FeatureLevels.FIRST);
+        isFirstLevel = !isFinalized;
         addVersion(TEXT + "    retention: 1d\n");
         IntStream.range(0, versionCount).forEach(_ -> addVersion(TEXT + "#" + "c".repeat(commentLength)));
         // The version that a rollback returns to keeps its text.
         Schema latest = addVersion(TEXT.replace("recent", "latest"));
-        assertThat(latest.getSource().compiled()[0]).as("format").isEqualTo((byte) (isFinalized ? 2 : 1));
-        state = state.withFeatureLevels(finalized);
+        assertThat(latest.getShortestRetentionMillis())
+                .hasSize(isFinalized ? latest.getStreams().size() : 0);
+        isFirstLevel = false;
         addVersion(TEXT);
         assertThat(state.schemas()).noneMatch(source -> source.text().contains("retention"));
 
@@ -59,6 +61,11 @@ class FormerRetentionsTest {
     }
 
     private Schema addVersion(String text) {
+        if (isFirstLevel) {
+            Schema next = FIRST.resolveHistory(state.schemas()).parseSuccessor(new SchemaSource(text, true), "s.yaml");
+            state = new SchemaCommands(FIRST, false).recoverRevision(state, next.getSource());
+            return next;
+        }
         var command = new MetadataCommand.ApplySchema(
                 state.schemas().size(), "s.yaml", new SchemaSource(text, true), Set.of(SchemaRisk.EVENT_LOSS));
         state = new SchemaCommands(FIRST, false).addVersion(state, command);

@@ -117,34 +117,34 @@ class MetadataServiceTest {
         for (int seed = 1; seed <= SEED_COUNT; seed++) {
             Group group = new Group(seed);
             group.injectsFaults = true;
-            group.nodes.forEach(node -> node.supportedLevels = new FeatureRange(1, 2));
-            MetadataCommand command = new MetadataCommand.FinalizeUpgrade(2);
+            group.nodes.forEach(node -> node.supportedLevels = new FeatureRange(2, 3));
+            MetadataCommand command = new MetadataCommand.FinalizeUpgrade(3);
             assertThat(group.commitCommand(command).featureLevels().requiredLevel())
-                    .isEqualTo(2);
-            group.runUntil(() -> group.commitCommand(command).featureLevels().activeLevel() == 2);
+                    .isEqualTo(3);
+            group.runUntil(() -> group.commitCommand(command).featureLevels().activeLevel() == 3);
         }
     }
 
     @Test
     void neverActivatesAFeatureLevelAfterANodeWasRolledBackDuringFinalization() {
         Group group = new Group(1);
-        group.nodes.forEach(node -> node.supportedLevels = new FeatureRange(1, 2));
+        group.nodes.forEach(node -> node.supportedLevels = new FeatureRange(2, 3));
         group.commitCommand(new MetadataCommand.Rebalance(List.of(), List.of()));
         SimulatedMetadataNode rolledBack = group.nodes.get(5);
-        rolledBack.supportedLevels = new FeatureRange(1, 1);
+        rolledBack.supportedLevels = new FeatureRange(2, 2);
         group.resumeSteps[5] = Integer.MAX_VALUE;
 
-        // Its last report is still recent, and claims support for level 2.
-        MetadataCommand command = new MetadataCommand.FinalizeUpgrade(2);
-        assertThat(group.commitCommand(command).featureLevels()).isEqualTo(new FeatureLevels(1, 2));
-        assertThat(group.commitCommand(command).featureLevels()).isEqualTo(new FeatureLevels(1, 2));
+        // Its last report is still recent, and claims support for level 3.
+        MetadataCommand command = new MetadataCommand.FinalizeUpgrade(3);
+        assertThat(group.commitCommand(command).featureLevels()).isEqualTo(new FeatureLevels(2, 3));
+        assertThat(group.commitCommand(command).featureLevels()).isEqualTo(new FeatureLevels(2, 3));
         group.resumeSteps[5] = 0;
         assertThatThrownBy(() -> group.runUntil(() -> false))
-                .hasMessageStartingWith("the cluster requires feature level 2, but node 6 supports 1");
-        assertThat(rolledBack.snapshot.state().featureLevels()).isEqualTo(FeatureLevels.FIRST);
+                .hasMessageStartingWith("the cluster requires feature level 3, but node 6 supports 2");
+        assertThat(rolledBack.snapshot.state().featureLevels()).isEqualTo(FeatureLevels.createFinalized(2));
 
-        rolledBack.supportedLevels = new FeatureRange(1, 2);
-        group.runUntil(() -> group.commitCommand(command).featureLevels().activeLevel() == 2);
+        rolledBack.supportedLevels = new FeatureRange(2, 3);
+        group.runUntil(() -> group.commitCommand(command).featureLevels().activeLevel() == 3);
     }
 
     @Test
@@ -190,7 +190,7 @@ class MetadataServiceTest {
             this.seed = seed;
             random = new Random(seed);
             MetadataState state = MetadataState.createInitial(new ClusterLayout(new UUID(1, 2), 6, NODES), "")
-                    .withFeatureLevels(FeatureLevels.FIRST);
+                    .withFeatureLevels(FeatureLevels.createFinalized(2));
             initialSnapshot = new MetadataSnapshot(RecoveryPoint.EMPTY, state);
             for (NodeAddress node : NODES) {
                 nodes.add(new SimulatedMetadataNode(node.id(), initialSnapshot, this::recordCommittedState));

@@ -8,6 +8,7 @@ import com.nivaro.velocity.processor.change.RollbackText;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.schema.SuccessorRules;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.LastBackup;
 import com.nivaro.velocity.protocol.LossCounts;
@@ -23,7 +24,6 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import com.nivaro.velocity.protocol.upgrade.FeatureLevels;
-import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.server.backup.BackupSettings;
 import java.util.List;
 import java.util.Set;
@@ -68,9 +68,8 @@ class SchemaHistoryTest {
 
     @Test
     void numbersTheDecisionIdsOfAnUpgradedClusterThroughEveryBackupAndRestore() {
-        state = state.withFeatureLevels(FeatureLevels.FIRST);
-        BackupSettings firstLevelBackup = createBackupSettings();
-        finalizeUpgrade();
+        BackupSettings firstLevelBackup = createFirstLevelBackup(0);
+        convertState();
         BackupSettings secondLevelBackup = createBackupSettings();
         assertThat(addVersion(TEXT + LOGINS).hasNamedDecisionIds(1)).isFalse();
 
@@ -87,8 +86,7 @@ class SchemaHistoryTest {
 
     @Test
     void refusesAFileThatWouldNumberTheStreamsDifferentlyAfterARestore() {
-        state = state.withFeatureLevels(FeatureLevels.FIRST);
-        finalizeUpgrade();
+        convertState();
         addVersion(TEXT.replace("streams:\n", "streams:\n" + LOGINS));
 
         assertThatThrownBy(() -> addVersion(TEXT + PAYOUTS + LOGINS)).hasMessageContaining("[logins] in this order");
@@ -98,10 +96,9 @@ class SchemaHistoryTest {
 
     @Test
     void acceptsAnOrderFromTheFirstLevelUntilAStreamIsAdded() {
-        state = state.withFeatureLevels(FeatureLevels.FIRST);
-        addVersion(TEXT + LOGINS);
-        addVersion(TEXT + PAYOUTS + LOGINS);
-        finalizeUpgrade();
+        addFirstLevelVersion(TEXT + LOGINS);
+        addFirstLevelVersion(TEXT + PAYOUTS + LOGINS);
+        convertState();
         String text = TEXT.replace("retention: 1d", "retention: 2d") + PAYOUTS + LOGINS;
 
         assertThat(addVersion(text).getVersion()).isEqualTo(4);
@@ -111,12 +108,11 @@ class SchemaHistoryTest {
 
     @Test
     void rollsBackToAVersionWithAnOrderFromTheFirstLevel() {
-        state = state.withFeatureLevels(FeatureLevels.FIRST);
         String earlierText = TEXT + PAYOUTS + LOGINS;
-        addVersion(TEXT + LOGINS);
-        assertThat(RollbackText.createText(earlierText, _ -> earlierText, addVersion(earlierText)))
+        addFirstLevelVersion(TEXT + LOGINS);
+        assertThat(RollbackText.createText(earlierText, _ -> earlierText, addFirstLevelVersion(earlierText)))
                 .isEqualTo(earlierText);
-        finalizeUpgrade();
+        convertState();
 
         for (String newStream : List.of("", LOGINS.replace("logins", "deposits"))) {
             String latestText = TEXT.replace("recent:", "renamed:") + LOGINS + PAYOUTS + newStream;
@@ -138,7 +134,7 @@ class SchemaHistoryTest {
     void limitsNoValuesForASecondaryKeyThatIsAddedAfterALossOfMetadata() {
         MetadataState recovered = state.withVersion(LossCounts.getFirstNumber(1));
 
-        for (FeatureLevels levels : List.of(recovered.featureLevels(), FeatureLevels.FIRST)) {
+        for (FeatureLevels levels : List.of(recovered.featureLevels(), FeatureLevels.createFinalized(2))) {
             state = recovered.withFeatureLevels(levels);
             assertNewSecondaryKeysLimitNoValues();
         }
@@ -163,7 +159,7 @@ class SchemaHistoryTest {
         String text = TEXT + LOGINS.replace("user: string", "user: {type: string, sensitive: true}");
         var command = new MetadataCommand.ApplySchema(1, "s.yaml", new SchemaSource(text, false), Set.of());
         SchemaCommands withSecret = new SchemaCommands(FIRST, true);
-        BackupSettings settings = new BackupSettings(7, state.schemas(), true, false);
+        BackupSettings settings = BackupSettings.fromMetadata(7, state);
 
         restoreState(settings, 8);
         assertThatThrownBy(() -> withSecret.addVersion(state, command)).hasMessageContaining("another secret_file");
@@ -182,7 +178,7 @@ class SchemaHistoryTest {
         var command = new MetadataCommand.ApplySchema(1, "s.yaml", source);
         var confirmed = new MetadataCommand.ApplySchema(1, "s.yaml", source, Set.of(SchemaRisk.NEW_DECISION_IDS));
         SchemaCommands withSecret = new SchemaCommands(FIRST, true);
-        BackupSettings settings = new BackupSettings(7, state.schemas());
+        BackupSettings settings = createFirstLevelBackup(7);
 
         for (RestoreOrigin origin : List.of(settings.createOrigin(7, true, 1), settings.createOrigin(8, false, 1))) {
             String cause = origin.hasOtherSecret() ? "another secret_file" : "a backup of release 0.1.0";
@@ -203,7 +199,7 @@ class SchemaHistoryTest {
                 new SchemaSource(TEXT + LOGINS.replace("user: string", "user: {type: string, sensitive: true}"), false);
         var command = new MetadataCommand.ApplySchema(1, "s.yaml", source);
         var confirmed = new MetadataCommand.ApplySchema(1, "s.yaml", source, Set.of(SchemaRisk.NEW_DECISION_IDS));
-        state = state.withFeatureLevels(FeatureLevels.FIRST);
+        convertState();
         assertThat(new SchemaCommands(FIRST, true)
                         .addVersion(state.withVersion(LossCounts.getFirstNumber(1)), command)
                         .schemas())
@@ -215,9 +211,7 @@ class SchemaHistoryTest {
         assertThat(withSecret.addVersion(state, command).schemas()).hasSize(2);
 
         state = state.withVersion(LossCounts.getFirstNumber(1));
-        BackupSettings firstLevelBackup = createBackupSettings();
-        assertThatThrownBy(() -> withSecret.addVersion(state, command)).hasMessageContaining("release 0.1.0");
-        finalizeUpgrade();
+        BackupSettings firstLevelBackup = createFirstLevelBackup(0);
         assertThatThrownBy(() -> withSecret.addVersion(state, command)).hasMessageContaining("release 0.1.0");
 
         for (BackupSettings backup : List.of(firstLevelBackup, createBackupSettings())) {
@@ -229,10 +223,8 @@ class SchemaHistoryTest {
 
     @Test
     void takesNoStreamNumbersFromAFileAfterALossOfMetadata() {
-        state = state.withFeatureLevels(FeatureLevels.FIRST).withVersion(LossCounts.getFirstNumber(1));
-        assertThatThrownBy(() -> addVersion(TEXT + PAYOUTS + LOGINS)).hasMessageContaining("one at a time");
-
-        finalizeUpgrade();
+        state = state.withVersion(LossCounts.getFirstNumber(1));
+        convertState();
         assertThatThrownBy(() -> addVersion(TEXT + PAYOUTS + LOGINS)).hasMessageContaining("one at a time");
 
         restoreState(createBackupSettings(), 0);
@@ -246,10 +238,10 @@ class SchemaHistoryTest {
 
     @Test
     void takesNoStreamNumbersFromAFileAfterARestoreOfTheFirstLevel() {
-        state = state.withFeatureLevels(FeatureLevels.FIRST);
-        BackupSettings backup = createBackupSettings();
-        addVersion(TEXT + LOGINS);
-        List<StreamDefinition> lostStreams = addVersion(TEXT + PAYOUTS + LOGINS).getStreams();
+        BackupSettings backup = createFirstLevelBackup(0);
+        addFirstLevelVersion(TEXT + LOGINS);
+        List<StreamDefinition> lostStreams =
+                addFirstLevelVersion(TEXT + PAYOUTS + LOGINS).getStreams();
         restoreState(backup, 0);
 
         for (BackupSettings settings : List.of(backup, createBackupSettings())) {
@@ -281,18 +273,6 @@ class SchemaHistoryTest {
         assertThat(addVersion(widened).getRollbackVersion())
                 .as("with a field that stays")
                 .isOne();
-    }
-
-    @Test
-    void recordsNoRollbackVersionAfterACancellationInTheFormatOfRelease020() {
-        state = state.withFeatureLevels(FeatureLevels.FIRST);
-        String second = TEXT.replace("retention: 1d", "retention: 2d");
-        addVersion(second);
-
-        assertThat(addVersion(second.replace("1000s", "2h")).getSource().compiled()[0])
-                .as("format")
-                .isEqualTo((byte) 1);
-        assertThat(addVersion(second).getRollbackVersion()).isZero();
     }
 
     @Test
@@ -334,13 +314,9 @@ class SchemaHistoryTest {
     }
 
     @Test
-    void refusesAFilterThatRelease020CannotReadUntilTheUpgradeIsFinalized() {
+    void acceptsAFilterWithDoubles() {
         String text = TEXT.replace("1000s", "1000s, where: 'double(event.amount) >= 0'");
-        MetadataState finalized = state;
-        state = state.withFeatureLevels(FeatureLevels.FIRST);
-        assertThatThrownBy(() -> addVersion(text)).hasMessageContaining("upgrade finalize");
 
-        state = finalized;
         assertThat(addVersion(text).getVersion()).isEqualTo(2);
     }
 
@@ -409,24 +385,28 @@ class SchemaHistoryTest {
         }
     }
 
-    private void finalizeUpgrade() {
-        Observations observations = new Observations(0);
-        NodeReport report = new NodeReport(
-                1,
-                List.of(),
-                FeatureRange.CURRENT_BUILD,
-                new FeatureLevels(1, 2),
-                DiskReport.UNLIMITED,
-                MemoryReport.UNLIMITED,
-                state.version(),
-                null);
-        NODES.forEach(node -> observations.addReport(node.id(), report));
-        state = UpgradeFinalizer.advanceLevels(state, FeatureRange.SECOND_LEVEL, observations);
-        assertThat(state.featureLevels().activeLevel()).isEqualTo(FeatureRange.SECOND_LEVEL);
+    private void convertState() {
+        state = FirstLevelMetadata.convertState(state.withFeatureLevels(FeatureLevels.FIRST));
+    }
+
+    /** Adds a version as release 0.2.0 did, which numbers the streams and accepts them in any order. */
+    private Schema addFirstLevelVersion(String text) {
+        Schema next = FIRST.resolveHistory(state.schemas())
+                .parseSuccessor(new SchemaSource(text, true), "s.yaml", new SuccessorRules(false, true));
+        state = commands.recoverRevision(state, next.getSource());
+        return next;
+    }
+
+    private BackupSettings createFirstLevelBackup(long secretFingerprint) {
+        return BackupSettings.decode(new ByteWriter()
+                .writeByte(2)
+                .writeLong(secretFingerprint)
+                .writeList(state.schemas(), SchemaSource::write)
+                .toByteArray());
     }
 
     private BackupSettings createBackupSettings() {
-        return new BackupSettings(0, state.schemas()).withMetadata(state);
+        return BackupSettings.fromMetadata(0, state);
     }
 
     private void restoreState(BackupSettings settings, long secretFingerprint) {

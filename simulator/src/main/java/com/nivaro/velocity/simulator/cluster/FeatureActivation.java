@@ -6,20 +6,20 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 
-/** When each node learns that the second feature level is active. By default it is active from the start. */
+/** When each node learns that the build's highest feature level is active. By default it is active from the start. */
 public final class FeatureActivation {
     private static final long MAX_SPREAD_NANOS = 600 * Scheduler.MILLISECOND;
 
     private final SimulatedCluster cluster;
     private final Map<Integer, Long> activationNanosByNodeId = new HashMap<>();
 
-    private int initialLevel = FeatureRange.FIRST_LEVEL;
+    private int initialLevel = FeatureRange.CURRENT_BUILD.minLevel();
 
     FeatureActivation(SimulatedCluster cluster) {
         this.cluster = cluster;
     }
 
-    /** Keeps each node at the first level until a time of its own, which is at most {@code endNanos}. */
+    /** Keeps each node at the build's lowest level until a time of its own, which is at most {@code endNanos}. */
     public void delayActivation(SplittableRandom random, long endNanos) {
         cluster.countEvent("delayed_feature_levels");
         long commitNanos = random.nextLong(endNanos);
@@ -29,24 +29,14 @@ public final class FeatureActivation {
         }
     }
 
-    /** Keeps every node at the first level, as in a cluster whose upgrade is not finalized. */
-    public void disableActivation() {
-        cluster.getNodes().forEach(node -> activationNanosByNodeId.put(node.getId(), Long.MAX_VALUE));
-    }
-
     /** Keeps every node at {@code level}, as in a cluster whose upgrade is not finalized. */
     public void holdAtLevel(int level) {
         initialLevel = level;
-        disableActivation();
+        cluster.getNodes().forEach(node -> activationNanosByNodeId.put(node.getId(), Long.MAX_VALUE));
     }
 
-    public void activateSecondLevel() {
+    public void activateHighestLevel() {
         activationNanosByNodeId.clear();
-    }
-
-    public boolean isActiveOnAllNodes() {
-        return cluster.getNodes().stream()
-                .allMatch(node -> createGate(node.getId()).isLevelActive(FeatureRange.SECOND_LEVEL));
     }
 
     FeatureGate createGate(int nodeId) {

@@ -176,9 +176,9 @@ public final class NodeHello {
         }
     }
 
-    /** The other node's {@code levels} may be outdated, so levels below {@code range} are no reason to refuse it. */
+    /** The other node's {@code levels} may be outdated, so only their {@code requiredLevel} must be in {@code range}. */
     private static void requireSupport(int nodeId, FeatureRange range, FeatureLevels levels) {
-        if (levels.requiredLevel() > range.maxLevel()) {
+        if (!range.supportsLevel(levels.requiredLevel())) {
             throw new VelocityException(ErrorCode.INCOMPATIBLE, range.describeMismatch(nodeId, levels));
         }
     }

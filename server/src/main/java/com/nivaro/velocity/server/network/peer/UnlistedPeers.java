@@ -34,7 +34,7 @@ public final class UnlistedPeers {
         this.config = config;
     }
 
-    /** Writes the end of this node's HELLO, which release 0.2.0 omits and ignores. */
+    /** Writes the end of this node's HELLO. */
     public void writeOwnAddress(ByteWriter hello) {
         NodeAddress address = config.layout().getNode(config.nodeId());
         hello.writeString(address.host()).writeVarLong(address.port()).writeLong(computeTag(address));
