@@ -43,9 +43,9 @@ final class DecisionCalls {
     /**
      * @param keyPartition that of the primary key to which an idempotency key is bound
      * @param position at which the partition of the idempotency key was read
-     * @param isSecondLevel whether a key without a binding was read at that feature level, at which no node binds a quoted one
+     *
      */
-    record Binding(Optional<Integer> keyPartition, Position position, boolean isSecondLevel) {
+    record Binding(Optional<Integer> keyPartition, Position position) {
         /** Returns whether accepted data loss may have taken an earlier binding of that key. */
         boolean mayFollowLoss() {
             return Timelines.getBaseOffset(position.offset()) > 0;
@@ -53,11 +53,7 @@ final class DecisionCalls {
     }
 
     /** {@code mayHaveLostQuotedBinding} is true if accepted data loss may have taken a binding of the quoted spelling. */
-    private record Spelling(String key, boolean mayHaveLostQuotedBinding, boolean needsQuotedCheck) {
-        Spelling(String key, boolean mayHaveLostQuotedBinding) {
-            this(key, mayHaveLostQuotedBinding, false);
-        }
-    }
+    private record Spelling(String key, boolean mayHaveLostQuotedBinding) {}
 
     /** Validates the request, and then binds the spelling of its idempotency key that {@link #findStoredSpelling} chooses. */
     static CompletableFuture<DecisionResult> decide(Call call, String streamName, DecisionRequest request) {
@@ -71,7 +67,7 @@ final class DecisionCalls {
             return submitDecision(call, stream, unquoted, unquoted);
         }
         return findStoredSpelling(call, stream, givenKey, ReadOptions.DEFAULTS)
-                .thenCompose(spelling -> spelling.needsQuotedCheck
+                .thenCompose(spelling -> spelling.mayHaveLostQuotedBinding
                         ? checkLostQuotedBinding(call, stream, request)
                         : CompletableFuture.completedFuture(spelling.key))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(translateLookupFailure(failure)))
@@ -219,8 +215,7 @@ final class DecisionCalls {
         }
         return findBinding(call, quotedKey, options).thenCompose(quotedBinding -> {
             if (quotedBinding.keyPartition.isEmpty()) {
-                return CompletableFuture.completedFuture(new Spelling(
-                        unquotedKey, quotedBinding.mayFollowLoss(), LostQuotedBindingCheck.isNeeded(quotedBinding)));
+                return CompletableFuture.completedFuture(new Spelling(unquotedKey, quotedBinding.mayFollowLoss()));
             }
             return findStoredOutcome(call, stream, new Spelling(unquotedKey, false), options)
                     .thenCombine(
@@ -247,9 +242,8 @@ final class DecisionCalls {
         int bindingPartition = call.cluster().writePartitionKey(query, IDEMPOTENCY_KEY_LABEL, idempotencyKey);
         Request.Decoder<Binding> decoder = (answer, partition, nodeId) -> {
             Position position = ReadHeader.read(answer, partition).position();
-            return answer.readBoolean()
-                    ? new Binding(Optional.of(readPartition(call, answer)), position, false)
-                    : new Binding(Optional.empty(), position, answer.hasRemaining() && answer.readBoolean());
+            return new Binding(
+                    answer.readBoolean() ? Optional.of(readPartition(call, answer)) : Optional.empty(), position);
         };
         return call.submitRead(
                 FrameType.READ_BINDING, bindingPartition, false, query, requireCurrent(options), decoder);

@@ -17,7 +17,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -52,29 +51,18 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
                 OutcomeCursor.parse(cursorText, streamName, call.cluster().getClusterId());
         FeedCall feed = new FeedCall(call, stream, cursor, limit, options.withMaxStalenessMillis(0));
         List<CompletableFuture<PartitionPage>> reads = IntStream.range(0, feed.getPartitionCount())
-                .mapToObj(feed::readFromCursor)
+                .mapToObj(partition -> feed.readPartition(partition, cursor.getExpectedCount(partition)))
                 .toList();
         return FutureResults.whenAllDone(reads, () -> feed.createPage(reads));
     }
 
-    /** Nodes of 0.1.0 refuse the flag for timelines and expiry, so it is sent only once it is known to be needed. */
-    private CompletableFuture<PartitionPage> readFromCursor(int partition) {
-        long skipCount = cursor.getExpectedCount(partition);
-        return readPartition(partition, skipCount, cursor.countsByTimeline().size() > 1)
-                .exceptionallyCompose(
-                        failure -> FutureResults.unwrapFailure(failure) instanceof VelocityException refusal
-                                        && refusal.getCode() == ErrorCode.INVALID_TOKEN
-                                ? readPartition(partition, skipCount, true)
-                                : CompletableFuture.failedFuture(failure));
-    }
-
     /** Reads again if the timelines in the answer show that {@code skipCount} was not the cursor's position. */
-    private CompletableFuture<PartitionPage> readPartition(int partition, long skipCount, boolean resolvesTimelines) {
-        return requestPage(partition, skipCount, resolvesTimelines, false).thenCompose(page -> {
+    private CompletableFuture<PartitionPage> readPartition(int partition, long skipCount) {
+        return requestPage(partition, skipCount, false).thenCompose(page -> {
             long consumedCount = cursor.getConsumedCount(partition, page.timelines);
             return consumedCount == skipCount
                     ? skipExpiredOutcomes(page, skipCount, 0)
-                    : readPartition(partition, consumedCount, resolvesTimelines || page.timelines.size() > 1);
+                    : readPartition(partition, consumedCount);
         });
     }
 
@@ -85,14 +73,13 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
             return CompletableFuture.completedFuture(page.addExpiredCount(earlierExpiredCount));
         }
         long expiredCount = earlierExpiredCount + page.expiredCounts[0];
-        return requestPage(page.partition, skipCount + expiredCount, true, true)
+        return requestPage(page.partition, skipCount + expiredCount, true)
                 .thenCompose(next -> next.timelines.equals(page.timelines)
                         ? skipExpiredOutcomes(next, skipCount, expiredCount)
-                        : readPartition(page.partition, skipCount, true));
+                        : readPartition(page.partition, skipCount));
     }
 
-    private CompletableFuture<PartitionPage> requestPage(
-            int partition, long skipCount, boolean resolvesTimelines, boolean skipsExpired) {
+    private CompletableFuture<PartitionPage> requestPage(int partition, long skipCount, boolean skipsExpired) {
         // Twice the even share fills most pages without fetching many outcomes that do not fit.
         int partitionLimit = skipsExpired
                 ? Limits.MAX_OUTCOME_FEED_COUNT
@@ -103,10 +90,8 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
         ByteWriter query = new ByteWriter()
                 .writeVarLong(stream.getId())
                 .writeVarLong(skipCount)
-                .writeVarLong(Math.min(partitionLimit, heapLimit));
-        if (resolvesTimelines) {
-            query.writeBoolean(true);
-        }
+                .writeVarLong(Math.min(partitionLimit, heapLimit))
+                .writeBoolean(true);
         return call.submitRead(FrameType.READ_OUTCOME_FEED, partition, false, query, options, this::decodePage);
     }
 
@@ -114,9 +99,7 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
         ReadHeader.read(answer, partition);
         List<DecisionResult> outcomes = answer.readList(
                 element -> DecisionCalls.readOwnOutcome(call.cluster(), stream, true, element, partition));
-        UUID clusterId = call.cluster().getClusterId();
-        List<Timeline> timelines =
-                answer.hasRemaining() ? Timeline.readList(answer, clusterId) : List.of(new Timeline(clusterId, 0));
+        List<Timeline> timelines = Timeline.readList(answer, call.cluster().getClusterId());
         long[] expiredCounts = new long[outcomes.size() + 1];
         if (answer.hasRemaining()) {
             Arrays.setAll(expiredCounts, index -> answer.readCounter());

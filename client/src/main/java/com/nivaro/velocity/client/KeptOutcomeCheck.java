@@ -1,7 +1,7 @@
 package com.nivaro.velocity.client;
 
 import com.nivaro.velocity.client.internal.call.Call;
-import com.nivaro.velocity.client.internal.call.LossBarrier;
+import com.nivaro.velocity.client.internal.call.FencingBarrier;
 import com.nivaro.velocity.client.internal.codec.ReadHeader;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.PackedText;
@@ -41,7 +41,7 @@ final class KeptOutcomeCheck {
     private record KeptOutcome(Position position, DecisionIdentity identity) {}
 
     /** See {@link RequestRouter#checkKeptOutcomes}. */
-    static CompletableFuture<Optional<Position>> checkDecision(Call call, byte[] body, LossBarrier barrier) {
+    static CompletableFuture<Optional<Position>> checkDecision(Call call, byte[] body, FencingBarrier barrier) {
         DecisionIdentity decision = DecisionIdentity.read(new ByteReader(body));
         String key = decision.idempotencyKey;
         return DecisionCalls.findBinding(call, key, ReadOptions.DEFAULTS).thenCompose(binding -> {
@@ -63,7 +63,7 @@ final class KeptOutcomeCheck {
      * survivor's uncommitted entry, in place of a lost binding to another target.
      */
     private static CompletableFuture<Optional<Position>> checkBoundKey(
-            Call call, DecisionIdentity decision, DecisionCalls.Binding binding, LossBarrier barrier) {
+            Call call, DecisionIdentity decision, DecisionCalls.Binding binding, FencingBarrier barrier) {
         if (!binding.mayFollowLoss()) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
@@ -115,7 +115,7 @@ final class KeptOutcomeCheck {
 
     /**
      * An earlier release may have decided each spelling for its own target. Once one binding is lost, both retries
-     * can arrive with the other spelling. Before the second feature level, an owner may know only the spelling that it gets.
+     * can arrive with the other spelling.
      */
     private static CompletableFuture<Optional<Position>> findOwnOutcome(Call call, DecisionIdentity decision) {
         String key = decision.idempotencyKey;
@@ -134,9 +134,7 @@ final class KeptOutcomeCheck {
                     .thenCombine(
                             findOutcome(call, partition, otherKey),
                             (given, other) -> Stream.concat(given.stream(), other.stream())
-                                    .filter(kept -> decision.hasSameTarget(kept.identity)
-                                            && (otherBinding.isSecondLevel()
-                                                    || kept.identity.idempotencyKey.equals(key)))
+                                    .filter(kept -> decision.hasSameTarget(kept.identity))
                                     .map(KeptOutcome::position)
                                     .findFirst());
         });
@@ -147,7 +145,7 @@ final class KeptOutcomeCheck {
      * {@code barrier} for the partition of each spelling that may have lost its binding.
      */
     private static CompletableFuture<Boolean> mayHaveLostBinding(
-            Call call, String key, DecisionCalls.Binding binding, LossBarrier barrier) {
+            Call call, String key, DecisionCalls.Binding binding, FencingBarrier barrier) {
         if (binding.keyPartition().isPresent()) {
             return CompletableFuture.completedFuture(false);
         }
@@ -163,7 +161,8 @@ final class KeptOutcomeCheck {
                 : mayHaveLostQuoted;
     }
 
-    private static CompletableFuture<?> awaitDecisions(Call call, DecisionCalls.Binding binding, LossBarrier barrier) {
+    private static CompletableFuture<?> awaitDecisions(
+            Call call, DecisionCalls.Binding binding, FencingBarrier barrier) {
         Position position = binding.position();
         return barrier.awaitDecisions(call, position.partition(), position.epoch() / Timelines.EPOCHS_PER_TIMELINE);
     }

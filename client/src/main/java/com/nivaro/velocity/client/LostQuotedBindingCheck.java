@@ -14,9 +14,8 @@ import java.util.function.Supplier;
 final class LostQuotedBindingCheck {
     private LostQuotedBindingCheck() {}
 
-    /** At the first feature level, a node of release 0.2.0 would store the quoted binding. */
     static boolean isNeeded(DecisionCalls.Binding quotedBinding) {
-        return quotedBinding.keyPartition().isEmpty() && quotedBinding.mayFollowLoss() && quotedBinding.isSecondLevel();
+        return quotedBinding.keyPartition().isEmpty() && quotedBinding.mayFollowLoss();
     }
 
     /**

@@ -2,7 +2,7 @@ package com.nivaro.velocity.client;
 
 import com.nivaro.velocity.client.admin.MetadataCalls;
 import com.nivaro.velocity.client.internal.call.Call;
-import com.nivaro.velocity.client.internal.call.LossBarrier;
+import com.nivaro.velocity.client.internal.call.FencingBarrier;
 import com.nivaro.velocity.client.internal.call.Submitter;
 import com.nivaro.velocity.client.internal.codec.ClusterMetadata;
 import com.nivaro.velocity.client.internal.codec.ReadHeader;
@@ -11,8 +11,6 @@ import com.nivaro.velocity.client.internal.routing.PartitionRoute;
 import com.nivaro.velocity.client.internal.routing.Request;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataState;
-import com.nivaro.velocity.protocol.NodeAddress;
-import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -20,11 +18,9 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.ReadBounds;
 import com.nivaro.velocity.protocol.frame.UnroutedRequest;
-import com.nivaro.velocity.protocol.input.IdempotencyKeys;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 
 /**
  * Hashes and routes {@link UnroutedRequest}s inside a node, through a client that has every hash key. Applications do not
@@ -105,50 +101,13 @@ public final class RequestRouter {
     }
 
     /**
-     * Fails with {@link ErrorCode#IDENTITY_CONFLICT} if an earlier release has bound only the quoted spelling of the idempotency
-     * key in the decision {@code body} to another primary key. It binds nothing. The rest is as in {@link #routeRequest}.
-     */
-    public CompletableFuture<?> checkQuotedBinding(byte[] body, long schemaVersion, long deadlineNanos) {
-        ByteReader reader = new ByteReader(body);
-        ByteWriter quotedBody =
-                new ByteWriter().writeVarLong(reader.readVarInt()).writeVarLong(reader.readVarInt());
-        String key = PackedText.read(reader);
-        String quotedKey = IdempotencyKeys.addQuotes(key);
-        if (quotedKey.equals(key) || !DecisionCalls.isWithinSizeLimit(quotedKey)) {
-            return CompletableFuture.completedFuture(null);
-        }
-        PackedText.write(quotedBody, quotedKey);
-        quotedBody.writeBytes(reader.readBytes(reader.getRemaining()));
-        Call call = new Call(submitter, getMetadata(schemaVersion), deadlineNanos);
-        // If both spellings are bound, each keeps its own. Repeating a binding only compares its stream and primary
-        // key.
-        Supplier<CompletableFuture<?>> quotedBinder = () -> routeRequest(
-                FrameType.BIND,
-                new ByteReader(quotedBody.toByteArray()),
-                schemaVersion,
-                NodeAddress.NO_NODE,
-                deadlineNanos);
-        return DecisionCalls.findBinding(call, quotedKey, ReadOptions.DEFAULTS).thenCompose(quotedBinding -> {
-            if (LostQuotedBindingCheck.isNeeded(quotedBinding)) {
-                return LostQuotedBindingCheck.checkKey(call, key, quotedBinder);
-            }
-            return quotedBinding.keyPartition().isEmpty()
-                    ? CompletableFuture.completedFuture(true)
-                    : DecisionCalls.isBound(call, key)
-                            .thenCompose(isUnquotedBound -> isUnquotedBound
-                                    ? CompletableFuture.completedFuture(true)
-                                    : quotedBinder.get().thenApply(answer -> true));
-        });
-    }
-
-    /**
      * Fails with {@link ErrorCode#IDENTITY_CONFLICT} if accepted data loss has taken the binding of the idempotency key in
      * the routed decision {@code body}, and kept its outcome for another stream or primary key. It binds nothing.
      *
      * @return the position of a kept outcome for the same stream and primary key, which replaces the lost binding
      */
     public CompletableFuture<Optional<Position>> checkKeptOutcomes(
-            byte[] body, LossBarrier barrier, long schemaVersion, long deadlineNanos) {
+            byte[] body, FencingBarrier barrier, long schemaVersion, long deadlineNanos) {
         return KeptOutcomeCheck.checkDecision(
                 new Call(submitter, getMetadata(schemaVersion), deadlineNanos), body, barrier);
     }

@@ -96,10 +96,9 @@ final class SurvivorCheck {
         }
     }
 
-    /** A node of release 0.2.0 has neither counter, not even for itself. */
     private static boolean lacksInput(Node node, int peerId) {
         return node.counters().containsKey(NodeConditions.UNREACHABLE_NODE_PREFIX + peerId)
-                || (reportsRunning(node, node.id()) && !reportsRunning(node, peerId));
+                || !reportsRunning(node, peerId);
     }
 
     private static boolean reportsRunning(Node node, int peerId) {

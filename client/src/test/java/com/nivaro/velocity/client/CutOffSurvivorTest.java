@@ -3,16 +3,13 @@ package com.nivaro.velocity.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.nivaro.velocity.client.admin.NodeConditions;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.NodeState;
-import com.nivaro.velocity.protocol.ShardStatus;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -36,7 +33,7 @@ class CutOffSurvivorTest extends FakeClusterFixture {
         AtomicInteger statusCount = new AtomicInteger();
         cluster.handler = request -> {
             if (request.nodeId() == 1 && request.type() == FrameType.STATUS && statusCount.incrementAndGet() > 2) {
-                request.answer(new ShardStatus(List.of(), Map.of())::write);
+                request.answerStatus(NodeAddress.NO_NODE);
             } else {
                 answerRequest(request);
             }
@@ -88,8 +85,7 @@ class CutOffSurvivorTest extends FakeClusterFixture {
                     cluster.layout = newerLayout;
                     cluster.getNode(2).announceLayout();
                 }
-                request.answer(
-                        new ShardStatus(List.of(), Map.of(NodeConditions.UNREACHABLE_NODE_PREFIX + 4, 1L))::write);
+                request.answerStatus(4);
             };
 
             assertFailure(client.acceptDataLossAsync(1), ErrorCode.NO_QUORUM, "nodes [4] are running");
@@ -103,9 +99,7 @@ class CutOffSurvivorTest extends FakeClusterFixture {
             acceptanceCount.incrementAndGet();
             request.answer(writer -> {});
         } else {
-            request.answer(new ShardStatus(
-                    List.of(),
-                    request.nodeId() == 1 ? Map.of(NodeConditions.UNREACHABLE_NODE_PREFIX + 3, 1L) : Map.of())::write);
+            request.answerStatus(3);
         }
     }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -197,32 +195,20 @@ class DecisionTest extends FakeClusterFixture {
 
     /** The node of the unquoted spelling may not know of the loss, so only that of the quoted one finds a kept outcome. */
     @ParameterizedTest
-    @CsvSource({"true, IDENTITY_CONFLICT, true", "true, INVALID_INPUT, false", "false, IDENTITY_CONFLICT, false"})
-    void repeatsALostQuotedBindingFirst(boolean isSecondLevel, ErrorCode quotedRefusal, boolean isConflict) {
+    @CsvSource({"IDENTITY_CONFLICT, true", "INVALID_INPUT, false"})
+    void repeatsALostQuotedBindingFirst(ErrorCode quotedRefusal, boolean isConflict) {
         int lostPartition = cluster.layout.findPartition("\"r1\"");
         cluster.handler = request -> {
             boolean isLost = request.partition() == lostPartition;
             if (request.type() == FrameType.READ_BINDING) {
-                request.answerRead(
-                        isLost ? Timelines.EPOCHS_PER_TIMELINE : 1,
-                        writer -> writer.writeBoolean(false).writeBoolean(isSecondLevel));
+                request.answerRead(isLost ? Timelines.EPOCHS_PER_TIMELINE : 1, writer -> writer.writeBoolean(false));
             } else {
                 request.refuse(isLost ? quotedRefusal : ErrorCode.RESTORE_NOT_ACCEPTED);
             }
         };
-        ByteWriter body = new ByteWriter().writeVarLong(0).writeVarLong(0);
-        PackedText.write(body, "r1");
-        PackedText.write(body, "4000");
-        long deadlineNanos = MonotonicClock.nanoTime() + TimeUnit.MINUTES.toNanos(1);
 
         assertThatThrownBy(() -> client.decide(STREAM, REFUND))
                 .hasFieldOrPropertyWithValue("code", isConflict ? quotedRefusal : ErrorCode.RESTORE_NOT_ACCEPTED);
-        assertThat(new RequestRouter(client)
-                        .checkQuotedBinding(body.writeBoolean(false).toByteArray(), 0, deadlineNanos)
-                        .handle((result, failure) -> failure != null)
-                        .join())
-                .as("the node's check for a client of an earlier release fails")
-                .isEqualTo(isConflict);
     }
 
     @Test
@@ -271,7 +257,7 @@ class DecisionTest extends FakeClusterFixture {
                 .limit(query.readVarInt())
                 .boxed()
                 .toList();
-        request.answerRead(writer -> writer.writeList(times, (time, out) -> writeOutcome(out, 0, time)));
+        request.answerFeed(writer -> writer.writeList(times, (time, out) -> writeOutcome(out, 0, time)));
     }
 
     private static void writeOutcome(ByteWriter writer, int streamId, long offsetAndTime) {

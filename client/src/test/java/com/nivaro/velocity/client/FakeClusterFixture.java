@@ -3,12 +3,10 @@ package com.nivaro.velocity.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.ShardStatus;
+import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -53,7 +51,7 @@ abstract class FakeClusterFixture {
     void answerStatusRequests(Consumer<FakeRequest> handler) {
         cluster.handler = request -> {
             if (request.type() == FrameType.STATUS) {
-                request.answer(new ShardStatus(List.of(), Map.of())::write);
+                request.answerStatus(NodeAddress.NO_NODE);
             } else {
                 handler.accept(request);
             }

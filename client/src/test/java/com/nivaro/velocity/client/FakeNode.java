@@ -104,6 +104,7 @@ final class FakeNode {
         sockets.forEach(socket -> sendFrame(socket, FrameType.SCHEMA_CHANGED, writer -> {
             newSchema.write(writer.writeVarLong(newSchema.getWireVersion()));
             StreamHashing.writeAll(writer, List.of());
+            newSchema.writeTrailer(writer);
         }));
     }
 

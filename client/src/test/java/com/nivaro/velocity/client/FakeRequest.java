@@ -1,7 +1,10 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.client.admin.NodeConditions;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.ShardStatus;
+import com.nivaro.velocity.protocol.Timeline;
 import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -9,9 +12,11 @@ import com.nivaro.velocity.protocol.frame.AggregateValues;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Responses;
 import java.net.Socket;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** A request that a {@link FakeNode} has received, and the ways to respond to it. */
 record FakeRequest(
@@ -58,6 +63,23 @@ record FakeRequest(
                         .writeVarLong(AS_OF)
                         .writeBoolean(false))
                 .writeBytes(new byte[paddingBytes], 0, paddingBytes));
+    }
+
+    /** Answers as a node that has input from the nodes 1 to 3, unless one of them is {@code unreachableId}. */
+    void answerStatus(int unreachableId) {
+        Map<String, Long> counters = IntStream.rangeClosed(1, 3)
+                .filter(id -> id != unreachableId)
+                .boxed()
+                .collect(Collectors.toMap(id -> NodeConditions.RUNNING_NODE_PREFIX + id, id -> 1L));
+        answer(new ShardStatus(List.of(), counters)::write);
+    }
+
+    /** Answers with a page of a feed that has one timeline. */
+    void answerFeed(Consumer<ByteWriter> outcomeListWriter) {
+        answerRead(writer -> {
+            outcomeListWriter.accept(writer);
+            writer.writeList(List.of(new Timeline(Timeline.CURRENT_CLUSTER, 0)), Timeline::write);
+        });
     }
 
     void answerRead(Consumer<ByteWriter> restWriter) {

@@ -32,7 +32,7 @@ class FeedPageSizeTest extends FakeClusterFixture {
             body.readVarLong();
             body.readVarLong();
             partitionLimit.complete(body.readVarLong());
-            request.answerRead(writer -> writer.writeVarLong(0));
+            request.answerFeed(writer -> writer.writeVarLong(0));
         };
 
         client.readOutcomes(STREAM, null, 1_000, ReadOptions.DEFAULTS);

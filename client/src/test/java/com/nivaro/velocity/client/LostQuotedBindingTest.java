@@ -30,8 +30,6 @@ class LostQuotedBindingTest extends FakeClusterFixture {
     private static final String QUOTED_KEY = "\"r1\"";
     private static final Duration RENEWAL_TIMEOUT = Duration.ofMinutes(1);
 
-    private volatile boolean isSecondLevel = true;
-
     @BeforeEach
     void setHandler() {
         cluster.handler = this::answerRequest;
@@ -60,7 +58,7 @@ class LostQuotedBindingTest extends FakeClusterFixture {
                 .contains(getCard("r1"));
     }
 
-    /** A client of release 0.2.0 finds no quoted binding, and sends the unquoted spelling for both cards. */
+    /** No quoted binding is left, so the retries of both cards can have the unquoted spelling. */
     @ParameterizedTest
     @ValueSource(longs = {1, Timelines.EPOCHS_PER_TIMELINE})
     void keepsTheOutcomesOfBothCardsWhicheverOneTheUnquotedSpellingIsBoundTo(long epoch) {
@@ -74,7 +72,7 @@ class LostQuotedBindingTest extends FakeClusterFixture {
         assertThat(checkKey("r1", getCard("r1")).join()).isPresent();
     }
 
-    /** A client of release 0.2.0 finds only the quoted binding, and sends that spelling for both cards. */
+    /** Only the quoted binding is left, so the retries of both cards can have that spelling. */
     @Test
     void keepsTheUnquotedOutcomeIfOnlyTheQuotedSpellingIsBound() {
         bindSpelling(QUOTED_KEY, QUOTED_KEY, 1);
@@ -93,22 +91,10 @@ class LostQuotedBindingTest extends FakeClusterFixture {
         assertThat(checkKey(QUOTED_KEY, getCard(QUOTED_KEY)).join()).isPresent();
     }
 
-    /** Without a quoted binding, a client of release 0.2.0 can only send the unquoted spelling. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void keepsTheQuotedOutcomeForTheUnquotedSpellingIfNeitherIsBound(boolean isSecondLevel) {
-        this.isSecondLevel = isSecondLevel;
+    @Test
+    void keepsTheQuotedOutcomeForTheUnquotedSpellingIfNeitherIsBound() {
 
         assertThat(checkKey("r1", getCard(QUOTED_KEY)).join()).isPresent();
-    }
-
-    /** An owner of release 0.2.0 would not find the outcome under the unquoted spelling, and would decide again. */
-    @Test
-    void keepsNoOutcomeOfTheOtherSpellingForABoundKeyAtTheFirstLevel() {
-        isSecondLevel = false;
-        bindSpelling("r1", "r1", 1);
-
-        assertThat(checkKey("r1", getCard(QUOTED_KEY)).join()).isEmpty();
     }
 
     @Test
@@ -241,9 +227,7 @@ class LostQuotedBindingTest extends FakeClusterFixture {
         String key = PackedText.read(body);
         String storedKey = request.partition() == 1 ? QUOTED_KEY : "r1";
         if (request.type() == FrameType.READ_BINDING) {
-            request.answerRead(
-                    Timelines.EPOCHS_PER_TIMELINE,
-                    writer -> writer.writeBoolean(false).writeBoolean(isSecondLevel));
+            request.answerRead(Timelines.EPOCHS_PER_TIMELINE, writer -> writer.writeBoolean(false));
         } else if (request.type() == FrameType.READ_OUTCOME) {
             request.answerRead(
                     request.partition() > 1

@@ -38,7 +38,7 @@ final class MultiRequestCallTest extends FakeClusterFixture {
         cluster.handler = request -> {
             hasStarted.join();
             partitions.add(request.partition());
-            request.answerRead(writer -> writer.writeVarLong(0));
+            request.answerFeed(writer -> writer.writeVarLong(0));
         };
         CompletableFuture<OutcomePage> page = client.readOutcomesAsync(STREAM, null);
         hasStarted.complete(true);

@@ -73,15 +73,6 @@ final class SchemaConfirmationTest extends FakeClusterFixture {
         assertThat(startAppend().get().position().offset()).isEqualTo(3);
     }
 
-    @Test
-    void asksAMajorityOfTheGroupsReplicasIfTheNodesCannotConfirm() {
-        scriptNodes(ping -> ping.refuse(ErrorCode.INVALID_INPUT), FakeRequest::answerAggregates);
-        cluster.getNode(3).close();
-        assertFailure(client.readAsync(STREAM, "device", "d1"), ErrorCode.UNKNOWN_KEY_NAME);
-        cluster.getNode(1).close();
-        assertFailure(client.readAsync(STREAM, "device", "d1", SHORT_READ), ErrorCode.NO_QUORUM);
-    }
-
     private void scriptNodes(Consumer<FakeRequest> pingHandler, Consumer<FakeRequest> otherHandler) {
         cluster.handler = request -> (request.type() == FrameType.PING ? pingHandler : otherHandler).accept(request);
         List.of(1, 2, 3).forEach(nodeId -> cluster.getNode(nodeId).scriptsConfirmations = true);

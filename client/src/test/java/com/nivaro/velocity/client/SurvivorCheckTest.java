@@ -49,11 +49,6 @@ final class SurvivorCheckTest {
                 .doesNotThrowAnyException();
     }
 
-    @Test
-    void passesForAReleaseWithoutTheCounters() {
-        assertThatCheck(createNode(1), createNode(2), createNode(3)).doesNotThrowAnyException();
-    }
-
     private static AbstractThrowableAssert<?, ?> assertThatCheck(Node... nodes) {
         ClusterLayout layout = new ClusterLayout(
                 new UUID(0, 1),

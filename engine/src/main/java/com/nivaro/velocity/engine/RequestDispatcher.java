@@ -6,13 +6,11 @@ import com.nivaro.velocity.engine.request.Request;
 import com.nivaro.velocity.engine.request.RequestMeter;
 import com.nivaro.velocity.engine.request.RequestMeters;
 import com.nivaro.velocity.protocol.ClusterLayout;
-import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.PauseDetector;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameType;
-import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 
 /** Reads the envelope of a client's request, and passes the request to the part of its replica that answers it. */
 final class RequestDispatcher {
@@ -58,11 +56,7 @@ final class RequestDispatcher {
                 context.host().receiveMetadataRequest(session, type, requestId, request.deadlineNanos(), frame);
                 return;
             }
-            if ((type == FrameType.CHECKED_DECIDE || type == FrameType.FENCE_DECISIONS)
-                    && !hasSecondLevel(replicas.getReplica(partition))) {
-                throw new VelocityException(
-                        ErrorCode.NO_QUORUM, "%s needs feature level=%s".formatted(type, FeatureRange.SECOND_LEVEL));
-            }
+
             switch (type) {
                 case APPEND, BIND, DECIDE, CHECKED_DECIDE, FENCE_DECISIONS, ACCEPT_RESTORE, MARK_HISTORY ->
                     replicas.getReplica(partition).getWrites().receiveWrite(type, request, frame, arrivalNanos);
@@ -97,11 +91,5 @@ final class RequestDispatcher {
         } catch (MalformedDataException exception) {
             request.refuseMalformed(exception);
         }
-    }
-
-    /** The log can show the level before this node's metadata does. */
-    private boolean hasSecondLevel(Replica replica) {
-        return replica.getState().hasActiveRules()
-                || context.host().getFeatureGate().isLevelActive(FeatureRange.SECOND_LEVEL);
     }
 }

@@ -1,14 +1,12 @@
 package com.nivaro.velocity.processor;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.processor.aggregate.EvaluationRules;
 import com.nivaro.velocity.processor.format.FeedRecord;
 import com.nivaro.velocity.processor.request.PreparedRead;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
-import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.Timeline;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -124,20 +122,18 @@ class FeedExpiryTest {
     }
 
     @Test
-    void refusesAPlainClientOnlyAtAnExpiredOutcome() {
+    void omitsAnOutcomeFromItsExpiryTime() {
         addPermanentOutcome();
         addGuardedAppends(1, NOW);
         addPermanentOutcome();
         long expiryTime = NOW + RETENTION_MILLIS;
         advanceLogTime(expiryTime - 1);
-        assertThat(readPlainPage(0, expiryTime - 1)).isEqualTo(3);
+        assertThat(countOutcomes(0, expiryTime - 1)).isEqualTo(3);
         advanceLogTime(expiryTime);
-        assertThat(readPlainPage(0, expiryTime)).isEqualTo(1);
-        assertThatThrownBy(() -> readPlainPage(1, expiryTime))
-                .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_TOKEN)
-                .hasMessageContaining("upgrade");
-        assertThat(readPlainPage(2, expiryTime)).isEqualTo(1);
-        assertThat(readPlainPage(3, expiryTime)).isZero();
+        assertThat(countOutcomes(0, expiryTime)).isEqualTo(2);
+        assertThat(countOutcomes(1, expiryTime)).isEqualTo(1);
+        assertThat(countOutcomes(2, expiryTime)).isEqualTo(1);
+        assertThat(countOutcomes(3, expiryTime)).isZero();
     }
 
     @Test
@@ -180,7 +176,7 @@ class FeedExpiryTest {
         replica.applyEntry(TestReplica.beginEntry(time), null);
     }
 
-    private int readPlainPage(long skipCount, long asOf) {
+    private int countOutcomes(long skipCount, long asOf) {
         return replica.executeRead(FrameType.READ_OUTCOME_FEED, requests.encodeFeedRead(skipCount, 10), asOf)
                 .readCount();
     }

@@ -1,13 +1,12 @@
 package com.nivaro.velocity.processor;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.request.PreparedRead;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.PartitionLineage;
-import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Timeline;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
@@ -16,7 +15,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** A client of 0.1.0 only counts outcomes, so after an accepted data loss its cursor would skip new ones. */
+/** A page has the number of outcomes that each timeline has inherited, from which a cursor finds where to resume. */
 class ForkedFeedTest {
     private static final long NOW = 1_800_000_000_000L;
     private static final Schema SCHEMA = Schema.parse("""
@@ -37,21 +36,20 @@ class ForkedFeedTest {
     }
 
     @Test
-    void refusesACountBeyondTheKeptOutcomesUnlessTheClientResolvesTimelines() {
+    void servesACountBeyondTheKeptOutcomesWithTheTimelines() {
         addOutcomes(2);
         acceptDataLoss();
         addOutcomes(3);
 
         assertThat(countOutcomes(requests.encodeFeedRead(2, 10))).isEqualTo(3);
-        assertThatThrownBy(() -> countOutcomes(requests.encodeFeedRead(3, 10)))
-                .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_TOKEN)
-                .hasMessageContaining("upgrade");
+        assertThat(countOutcomes(requests.encodeFeedRead(3, 10))).isEqualTo(2);
+        assertThat(readLastTimeline()).isEqualTo(new Timeline(new UUID(1, 2), 2));
         ByteWriter resolving = new ByteWriter().writeBytes(requests.encodeFeedRead(3, 10));
         assertThat(countOutcomes(resolving.writeBoolean(true).toByteArray())).isEqualTo(2);
     }
 
     @Test
-    void returnsNoOutcomeIfTheLossIsAppliedWhileTheReadWaits() {
+    void reportsALossThatIsAppliedWhileTheReadWaits() {
         addOutcomes(2);
         PreparedRead read = replica.getState()
                 .prepareRead(FrameType.READ_OUTCOME_FEED, new ByteReader(requests.encodeFeedRead(3, 1)));
@@ -60,10 +58,9 @@ class ForkedFeedTest {
 
         ByteWriter answer = new ByteWriter();
         read.writeAnswer(new byte[][] {replica.getState().findRecentRecord(read.getRecordKeys()[0])}, NOW, answer);
-        assertThat(new ByteReader(answer.toByteArray()).readCount()).isZero();
+        assertThat(readLastTimeline(new ByteReader(answer.toByteArray()))).isEqualTo(new Timeline(new UUID(1, 2), 2));
     }
 
-    /** Such a client refuses the cursors of another cluster id by itself. */
     @Test
     void servesEveryCountAfterARestore() {
         acceptDataLoss();
@@ -86,8 +83,7 @@ class ForkedFeedTest {
         acceptDataLoss();
 
         assertThat(countOutcomes(requests.encodeFeedRead(2, 10))).isEqualTo(3);
-        assertThatThrownBy(() -> countOutcomes(requests.encodeFeedRead(3, 10)))
-                .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_TOKEN);
+        assertThat(readLastTimeline()).isEqualTo(new Timeline(new UUID(1, 2), 2));
     }
 
     private void addOutcomes(int count) {
@@ -102,6 +98,15 @@ class ForkedFeedTest {
         PartitionLineage.writeForkCommand(
                 CommandType.FORK, new UUID(1, 2), replica.getState().getOffset(), entry);
         replica.applyEntry(entry, null);
+    }
+
+    private Timeline readLastTimeline() {
+        return readLastTimeline(replica.executeRead(FrameType.READ_OUTCOME_FEED, requests.encodeFeedRead(3, 10), NOW));
+    }
+
+    private Timeline readLastTimeline(ByteReader page) {
+        page.readList(outcome -> Answers.readOutcome(outcome, requests.getStream()));
+        return Timeline.readList(page, new UUID(1, 1)).getLast();
     }
 
     private int countOutcomes(byte[] request) {

@@ -232,7 +232,7 @@ public record SchemaDescriptor(long version, List<Stream> streams, long lossCoun
         writer.writeVarLong(getWireVersion()).writeList(streams, Stream::write);
     }
 
-    /** Returns whether requests are encoded alike for both. The trailer takes no part, and a node of 0.1.0 sends none. */
+    /** Returns whether requests are encoded alike for both. The trailer takes no part. */
     public boolean hasSameEncoding(SchemaDescriptor other) {
         ByteWriter bytes = new ByteWriter();
         ByteWriter otherBytes = new ByteWriter();
@@ -241,7 +241,7 @@ public record SchemaDescriptor(long version, List<Stream> streams, long lossCoun
         return Arrays.equals(bytes.toByteArray(), otherBytes.toByteArray());
     }
 
-    /** Writes what release 0.1.0 lacked. It ends a frame, where a client of that release ignores it. */
+    /** Writes the defaults of fields and the rules for quoted idempotency keys, which end a frame. */
     public void writeTrailer(ByteWriter writer) {
         for (Stream stream : streams) {
             writer.writeBoolean(stream.mayHaveQuotedKeys);
@@ -255,11 +255,9 @@ public record SchemaDescriptor(long version, List<Stream> streams, long lossCoun
         streams.forEach(stream -> writer.writeBoolean(stream.keepsKeySpelling));
     }
 
-    /** Returns this descriptor with the output of {@link #writeTrailer}, if the frame has it. */
+    /** Returns this descriptor with the output of {@link #writeTrailer}. */
     public SchemaDescriptor readTrailer(ByteReader reader) {
-        if (!reader.hasRemaining()) {
-            return this;
-        }
+
         List<Stream> completeStreams = new ArrayList<>();
         for (Stream stream : streams) {
             boolean mayHaveQuotedKeys = reader.readBoolean();
@@ -274,10 +272,7 @@ public record SchemaDescriptor(long version, List<Stream> streams, long lossCoun
                     stream.decisions,
                     mayHaveQuotedKeys));
         }
-        if (reader.hasRemaining()) {
-            completeStreams.replaceAll(
-                    stream -> stream.withKeySpelling(stream.mayHaveQuotedKeys, reader.readBoolean()));
-        }
+        completeStreams.replaceAll(stream -> stream.withKeySpelling(stream.mayHaveQuotedKeys, reader.readBoolean()));
         return new SchemaDescriptor(version, List.copyOf(completeStreams), lossCount);
     }
 }

@@ -10,7 +10,7 @@ import java.util.List;
  * @param streams by id
  * @param purgedStreamIds the streams of which retention has deleted events
  * @param awaitedAggregates those of a pending version that keep it from serving
- * @param expiries by stream id; empty if the replica runs release 0.2.0
+ * @param expiries by stream id
  */
 public record SchemaProgress(
         long version,
@@ -102,7 +102,7 @@ public record SchemaProgress(
                 SchemaReadiness.read(reader),
                 reader.readList(ByteReader::readVarInt),
                 reader.readList(AwaitedAggregate::read),
-                reader.hasRemaining() ? reader.readList(Expiry::read) : List.of());
+                reader.readList(Expiry::read));
     }
 
     public void write(ByteWriter writer) {

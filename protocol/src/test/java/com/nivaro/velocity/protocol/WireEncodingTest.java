@@ -99,28 +99,10 @@ class WireEncodingTest {
         assertThat(Welcome.read(new ByteReader(writer.toByteArray())))
                 .usingRecursiveComparison()
                 .isEqualTo(welcome);
-        ByteWriter withoutHashings = new ByteWriter();
-        new Welcome(2, 6, welcome.layout(), schema, welcome.owners(), List.of()).write(withoutHashings);
-        ByteWriter trailer = new ByteWriter();
-        schema.writeTrailer(trailer);
-        int releasedFrameLength = withoutHashings.getSize() - trailer.getSize() - 1;
+
         for (int length = 0; length < writer.getSize(); length++) {
             ByteReader truncated = new ByteReader(writer.getArray(), 0, length);
-            if (length == releasedFrameLength) {
-                assertThat(Welcome.read(truncated).hashings())
-                        .as("what a client of 0.1.0 reads has no AES-CMAC key")
-                        .isEmpty();
-            } else if (length == writer.getSize() - trailer.getSize()) {
-                assertThat(Welcome.read(truncated).schema())
-                        .isNotEqualTo(schema)
-                        .matches(schema::hasSameEncoding);
-            } else if (length == writer.getSize() - 1) {
-                assertThat(Welcome.read(truncated).schema().streams())
-                        .as("what a node of 0.2.0 sends")
-                        .containsExactly(schema.streams().get(0).withKeySpelling(false, false));
-            } else {
-                assertThatThrownBy(() -> Welcome.read(truncated)).isInstanceOf(MalformedDataException.class);
-            }
+            assertThatThrownBy(() -> Welcome.read(truncated)).isInstanceOf(MalformedDataException.class);
         }
     }
 

@@ -246,8 +246,8 @@ public final class Node implements AutoCloseable {
         monitor.addCounterSource(transfers::addCounters);
         monitor.addCounterSource(storage::addCounters);
         monitor.addCounterSource(filters::addCounters);
-        if (security.getNodeCredential() != null || view.getSchema().mayHaveQuotedKeys()) {
-            // Otherwise no client needs a hash or a lookup of quoted keys, and only accepted data loss needs a router.
+        if (security.getNodeCredential() != null) {
+            // Otherwise no client needs a hash , and only accepted data loss needs a router.
             context.routerRequest().complete(true);
         }
         createRouterOnRequest(

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.client.AppendOptions;
 import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.DecisionRequest;
@@ -13,7 +12,6 @@ import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.ReadResult;
 import com.nivaro.velocity.client.RequestRouter;
 import com.nivaro.velocity.client.VelocityClient;
-import com.nivaro.velocity.client.internal.codec.ReadHeader;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataCommand;
@@ -27,8 +25,6 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
-import com.nivaro.velocity.protocol.frame.ReadBounds;
-import com.nivaro.velocity.protocol.frame.Responses;
 import com.nivaro.velocity.server.backup.BackupRun;
 import com.nivaro.velocity.server.restore.StoredBackups;
 import java.io.IOException;
@@ -306,33 +302,6 @@ final class MetadataLossTest {
                 .hasMessageContaining("has an outcome for another stream or key");
     }
 
-    /** A Java client of an earlier release looks for an outcome only in the partition that the binding names. */
-    @Test
-    @ExpectedToFail(message = "the binding of the kept outcome")
-    void leadsAnEarlierClientToAKeptOutcomeWhoseBindingWasLost() throws IOException {
-        sendReversalStep(FrameType.DECIDE, "card");
-        client.read(STREAM, "card", "card", ReadOptions.DEFAULTS.withPinnedNode(3));
-        acceptLossOfTwoDisks();
-        assertThat(client.findOutcome(STREAM, "reverse", "reversal")).isPresent();
-
-        int partition = client.getLayout().findPartition("reversal");
-        ByteWriter frame = new ByteWriter();
-        int prefixOffset = FrameType.READ_BINDING.beginFrame(frame);
-        ReadBounds.write(frame.writeVarLong(1).writeVarLong(partition).writeVarLong(30_000), 0, 0, new long[0]);
-        PackedText.write(frame, "reversal");
-        frame.endLengthPrefix(prefixOffset);
-        try (Socket socket = RawConnection.openSocket(cluster.getPort(3), RawConnection.createClientHello())) {
-            RawConnection.readFrame(socket);
-            socket.getOutputStream().write(frame.toByteArray());
-            ByteReader answer = RawConnection.readResponse(socket);
-            assertThat(answer.readByte()).isEqualTo(Responses.STATUS_OK);
-            ReadHeader.read(answer, partition);
-            assertThat(answer.readBoolean())
-                    .as("the binding of the kept outcome")
-                    .isTrue();
-        }
-    }
-
     @Test
     void bindsTheKeyOfADelayedDecisionAgain() throws IOException {
         cluster.stopNode(3);
@@ -417,12 +386,12 @@ final class MetadataLossTest {
         }
     }
 
-    /** The lookup of a client of release 0.2.0 follows only the binding. */
     @Test
     void restoresALostBindingWhenItsOutcomeReplays() throws IOException {
         sendReversalStep(FrameType.DECIDE, "card");
         client.read(STREAM, "card", "card", ReadOptions.DEFAULTS.withPinnedNode(3));
         acceptLossOfTwoDisks();
+        assertThat(client.findOutcome(STREAM, "reverse", "reversal")).isPresent();
 
         DecisionRequest retry =
                 DecisionRequest.of("reverse", "reversal", "card").withEventId("charge");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.ClientHello;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Hello;
 import java.io.IOException;
@@ -15,10 +16,12 @@ public final class RawConnection {
     private RawConnection() {}
 
     public static ByteWriter createClientHello() {
+        return createClientHello("", 0);
+    }
+
+    public static ByteWriter createClientHello(String credential, int shardIndex) {
         ByteWriter writer = new ByteWriter();
-        int prefixOffset = FrameType.HELLO.beginFrame(writer);
-        new Hello(Hello.Role.CLIENT, 0).write(writer);
-        writer.endLengthPrefix(prefixOffset);
+        new ClientHello(credential).writeFrame(writer, new Hello(Hello.Role.CLIENT, shardIndex));
         return writer;
     }
 
@@ -30,7 +33,16 @@ public final class RawConnection {
         return socket;
     }
 
+    /** Returns the next frame that is not a {@code CLOCK}. */
     public static ByteReader readFrame(Socket socket) throws IOException {
+        ByteReader frame = readAnyFrame(socket);
+        while (FrameType.CLOCK.isTypeOf(frame)) {
+            frame = readAnyFrame(socket);
+        }
+        return frame;
+    }
+
+    public static ByteReader readAnyFrame(Socket socket) throws IOException {
         int length = new ByteReader(socket.getInputStream().readNBytes(Integer.BYTES)).readInt();
         return new ByteReader(socket.getInputStream().readNBytes(length));
     }

@@ -9,7 +9,6 @@ import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
-import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.protocol.frame.Responses;
 import java.io.IOException;
 import java.net.Socket;
@@ -105,16 +104,13 @@ final class ReachableSurvivorTest {
         }
     }
 
-    /** Accepts data loss as a client of release 0.2.0 does, which leaves the check for survivors to the node. */
+    /** Accepts data loss without the client's check, which leaves the check for survivors to the node. */
     private static void sendUncheckedCommand(InProcessCluster cluster, ClusterLayout layout, int nodeId)
             throws IOException {
         int shardCount = cluster.loadConfig(nodeId).shardCount();
         for (int group : layout.streamGroups().toArray()) {
-            ByteWriter frames = new ByteWriter();
-            int prefixOffset = FrameType.HELLO.beginFrame(frames);
-            new Hello(Hello.Role.CLIENT, layout.getShardIndex(group, nodeId, shardCount)).write(frames);
-            frames.endLengthPrefix(prefixOffset);
-            prefixOffset = FrameType.ACCEPT_DATA_LOSS.beginFrame(frames);
+            ByteWriter frames = RawConnection.createClientHello("", layout.getShardIndex(group, nodeId, shardCount));
+            int prefixOffset = FrameType.ACCEPT_DATA_LOSS.beginFrame(frames);
             frames.writeVarLong(1).writeVarLong(group).writeVarLong(60_000).endLengthPrefix(prefixOffset);
             try (Socket socket = RawConnection.openSocket(getNewPort(cluster, nodeId), frames)) {
                 RawConnection.readFrame(socket);

@@ -2,25 +2,17 @@ package com.nivaro.velocity.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
-import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.MetadataCommand;
-import com.nivaro.velocity.protocol.SchemaDescriptor;
-import com.nivaro.velocity.protocol.SchemaSource;
-import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Responses;
-import com.nivaro.velocity.protocol.frame.Welcome;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,33 +35,6 @@ final class SchemaConfirmationTest {
             assertThat(readBody(http, streams + "/logins/keys/user/u1?timeout_ms=300"))
                     .contains("no_quorum");
             assertThat(readBody(http, streams)).contains("no_quorum");
-        }
-    }
-
-    /** Such a client refuses, for good and without a request, a stream that its WELCOME lacks. */
-    @Test
-    @ExpectedToFail(message = "the streams that a client of an earlier release trusts")
-    void givesAClientOfAnEarlierReleaseNoOutdatedSchema(@TempDir Path directory) throws IOException {
-        try (InProcessCluster cluster = new InProcessCluster(directory, "")) {
-            cluster.startAllNodes();
-            cluster.stopNode(3);
-            String text = Files.readString(directory.resolve("schema.yaml"))
-                    + "  logins: {fields: {user: string}, primary_key: user}\n";
-            try (VelocityClient client = cluster.connectClient()) {
-                client.submitMetadataCommand(
-                        new MetadataCommand.ApplySchema(1, "next.yaml", new SchemaSource(text, false)), false);
-            }
-            cluster.stopNode(1);
-            cluster.stopNode(2);
-            cluster.startNode(3);
-
-            try (Socket socket = RawConnection.openSocket(cluster.getPort(3), RawConnection.createClientHello())) {
-                ByteReader frame = RawConnection.readFrame(socket);
-                assertThat(FrameType.read(frame)).isEqualTo(FrameType.WELCOME);
-                assertThat(Welcome.read(frame).schema().streams().stream().map(SchemaDescriptor.Stream::name))
-                        .as("the streams that a client of an earlier release trusts")
-                        .contains("logins");
-            }
         }
     }
 

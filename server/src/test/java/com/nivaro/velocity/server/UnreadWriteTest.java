@@ -14,7 +14,6 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.ClockFrames;
 import com.nivaro.velocity.protocol.frame.FrameType;
-import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.protocol.frame.Responses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -60,13 +59,10 @@ class UnreadWriteTest {
     void countsTheTimeoutFromTheSendTimeThatTheClientStates(@TempDir Path directory) throws IOException {
         try (InProcessCluster cluster = new InProcessCluster(directory, "")) {
             String card = startCluster(cluster, directory);
-            ByteWriter hello = new ByteWriter();
-            int prefixOffset = FrameType.HELLO.beginFrame(hello);
-            new Hello(Hello.Role.CLIENT, 0).write(hello);
-            hello.writeString("").writeBoolean(true).writeBoolean(true).endLengthPrefix(prefixOffset);
-            try (Socket socket = RawConnection.openSocket(cluster.getPort(1), hello);
+
+            try (Socket socket = RawConnection.openSocket(cluster.getPort(1), RawConnection.createClientHello());
                     VelocityClient client = cluster.connectClient()) {
-                ByteReader clock = RawConnection.readFrame(socket);
+                ByteReader clock = RawConnection.readAnyFrame(socket);
                 assertThat(FrameType.read(clock)).isEqualTo(FrameType.CLOCK);
                 long expiredNanos = clock.readLong() - TimeUnit.MINUTES.toNanos(1);
 

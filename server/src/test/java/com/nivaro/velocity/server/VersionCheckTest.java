@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -64,6 +65,22 @@ final class VersionCheckTest {
             assertThat(response.readString())
                     .isEqualTo("protocol version 99 is not supported; this node speaks version "
                             + (role == Hello.Role.PEER ? 5 : 1));
+            assertThat(socket.getInputStream().read()).isNegative();
+        }
+    }
+
+    /** Clients of 0.1.0 and 0.2.0 send at most a credential, which is empty here. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "00", "0001", "000001", "000100"})
+    void refusesAClientWithoutTheRequiredFlags(String credentialAndFlags) throws IOException {
+        ByteWriter hello = new ByteWriter();
+        int prefixOffset = FrameType.HELLO.beginFrame(hello);
+        new Hello(Hello.Role.CLIENT, 0).write(hello);
+        hello.writeBytes(HexFormat.of().parseHex(credentialAndFlags)).endLengthPrefix(prefixOffset);
+        try (Socket socket = RawConnection.openSocket(cluster.getPort(1), hello)) {
+            ByteReader response = RawConnection.readResponse(socket);
+            assertThat(response.readByte()).isEqualTo(ErrorCode.INCOMPATIBLE.getWireCode());
+            assertThat(response.readString()).contains("older than release 0.3.0", "rebuild the application");
             assertThat(socket.getInputStream().read()).isNegative();
         }
     }

@@ -18,7 +18,7 @@ public final class SecurityProblems {
     /** Present while TLS fails between the node and this one. */
     public static final String UNTRUSTED_NODE_ID = "untrusted_node_id";
 
-    /** Equal on nodes that accept the same credentials with the same roles. Absent on a node of an earlier release. */
+    /** Equal on nodes that accept the same credentials with the same roles.  */
     public static final String CREDENTIALS_DIGEST = "credentials_digest";
 
     /** The {@link #CREDENTIALS_DIGEST} of a node without a credentials file. */

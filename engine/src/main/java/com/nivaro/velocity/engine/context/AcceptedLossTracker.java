@@ -1,6 +1,5 @@
 package com.nivaro.velocity.engine.context;
 
-import com.nivaro.velocity.protocol.Timelines;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -32,10 +31,5 @@ public final class AcceptedLossTracker {
     /** Returns whether a loss is known, or may have happened while a request or the shard waited for {@code delayNanos}. */
     public boolean mayHaveLostBindings(long delayNanos) {
         return reachedEpoch > 0 || delayNanos >= PROPAGATION_NANOS / 2;
-    }
-
-    /** Returns a timeline up to which the other nodes have had the time to learn of every loss. */
-    public long getPropagatedTimeline(long nowNanos) {
-        return hasRecordedLossSince(nowNanos - PROPAGATION_NANOS) ? 0 : reachedEpoch / Timelines.EPOCHS_PER_TIMELINE;
     }
 }

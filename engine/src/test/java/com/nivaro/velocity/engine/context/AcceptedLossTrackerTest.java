@@ -22,16 +22,14 @@ class AcceptedLossTrackerTest {
     }
 
     @Test
-    void waitsForThePropagationOfEachLossOnce() {
+    void recordsTheTimeOfEachLossOnce() {
         for (long timeline = 1; timeline <= 2; timeline++) {
             long lossNanos = 10 * timeline * SECOND_NANOS;
             tracker.recordReachedEpoch(timeline * Timelines.EPOCHS_PER_TIMELINE, lossNanos);
             tracker.recordReachedEpoch(timeline * Timelines.EPOCHS_PER_TIMELINE, lossNanos + SECOND_NANOS);
 
-            assertThat(tracker.getPropagatedTimeline(lossNanos + 2 * SECOND_NANOS))
-                    .isLessThan(timeline);
-            assertThat(tracker.getPropagatedTimeline(lossNanos + 2 * SECOND_NANOS + 1))
-                    .isEqualTo(timeline);
+            assertThat(tracker.hasRecordedLossSince(lossNanos)).isTrue();
+            assertThat(tracker.hasRecordedLossSince(lossNanos + 1)).isFalse();
         }
     }
 }

@@ -7,18 +7,13 @@ import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.state.ApplyProgress;
 import com.nivaro.velocity.processor.state.ExpiredOutcomeRanges;
 import com.nivaro.velocity.processor.state.PartitionComponents;
-import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A page of a partition's outcome feed. A plain client, as of release 0.1.0, only counts the outcomes that it receives, so
- * it is refused where it would miscount: after accepted data loss, and at an outcome that has expired.
- */
+/** A page of a partition's outcome feed, with the timelines and the expired outcomes that a cursor must count. */
 final class FeedRead implements PreparedRead {
     /** A page ends with the outcome that takes it to this size. */
     private static final int MAX_PAGE_BYTES = 1024 * 1024;
@@ -31,44 +26,27 @@ final class FeedRead implements PreparedRead {
     private final int streamId;
     private final long skipCount;
     private final int limit;
-    private final boolean isPlainClient;
 
     /** The keys of {@link #limit} outcomes, then those of the spans that contain the first, by rising level. */
     private final byte[][] keys;
 
-    FeedRead(
-            PartitionComponents components,
-            int partitionCount,
-            int streamId,
-            long skipCount,
-            int limit,
-            boolean isPlainClient) {
+    FeedRead(PartitionComponents components, int partitionCount, int streamId, long skipCount, int limit) {
         this.components = components;
         this.partitionCount = partitionCount;
         this.streamId = streamId;
         this.skipCount = skipCount;
         this.limit = limit;
-        this.isPlainClient = isPlainClient;
+
         int highestLevel = Math.min(
                 FeedRecord.MAX_SPAN_LEVEL,
                 Long.SIZE - Long.numberOfLeadingZeros(components.feed().getCount(streamId)) - 1);
-        int spanCount = isPlainClient || !canExpire() ? 0 : Math.max(0, highestLevel - FeedRecord.MIN_SPAN_LEVEL + 1);
+        int spanCount = canExpire() ? Math.max(0, highestLevel - FeedRecord.MIN_SPAN_LEVEL + 1) : 0;
         keys = new byte[limit + spanCount][];
         Arrays.setAll(
                 keys,
                 index -> index < limit
                         ? RecordKeys.createFeedKey(streamId, skipCount + index)
                         : FeedRecord.createSpanKey(streamId, getSpanLevel(index), skipCount));
-    }
-
-    /** Returns why a plain client cannot continue after accepted data loss, or null. */
-    @Nullable
-    VelocityException findForkRefusal() {
-        return isPlainClient && skipCount > components.lineage().getMaxUnambiguousCount(streamId)
-                ? new VelocityException(
-                        ErrorCode.INVALID_TOKEN,
-                        "the cluster has accepted data loss, after which this client could skip outcomes; upgrade it, and keep its cursor")
-                : null;
     }
 
     @Override
@@ -82,29 +60,18 @@ final class FeedRead implements PreparedRead {
     }
 
     @Override
-    public @Nullable VelocityException findRefusal(byte[] @Nullable [] stored, long asOf) {
-        return isPlainClient && isDecided(0) && findOutcome(stored[0]) == null
-                ? new VelocityException(
-                        ErrorCode.INVALID_TOKEN,
-                        "the next outcome has expired with its event, and this client cannot skip it; upgrade it, and keep its cursor")
-                : findForkRefusal();
-    }
-
-    @Override
     public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
         List<byte[]> page = new ArrayList<>();
         List<Long> expiredCounts = new ArrayList<>();
         int pageBytes = 0;
         int maxPageBytes = Math.min(MAX_PAGE_BYTES, MAX_TOTAL_PAGE_BYTES / partitionCount);
         ExpiredOutcomeRanges expiredRanges = components.feed().getExpiredRanges(streamId);
-        long expiredCount = isPlainClient
-                ? 0
-                : Math.max(countExpiredInSpan(stored), expiredRanges.countExpired(skipCount, getExpiredTime()));
-        // The loss may have been applied while the read waited.
-        int endIndex = findForkRefusal() == null ? limit : 0;
-        for (long index = expiredCount; index < endIndex && isDecided(index) && pageBytes < maxPageBytes; index++) {
+        long expiredCount =
+                Math.max(countExpiredInSpan(stored), expiredRanges.countExpired(skipCount, getExpiredTime()));
+
+        for (long index = expiredCount; index < limit && isDecided(index) && pageBytes < maxPageBytes; index++) {
             byte[] outcome = findOutcome(stored[(int) index]);
-            if (outcome == null && !isPlainClient && canExpire()) {
+            if (outcome == null && canExpire()) {
                 expiredCount++;
                 continue;
             }

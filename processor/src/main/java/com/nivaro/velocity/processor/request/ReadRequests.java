@@ -136,14 +136,11 @@ public final class ReadRequests {
         if (skipCount < 0) {
             throw RequestValidator.createInvalidInput("the number of outcomes to skip exceeds 63 bits");
         }
-        boolean isPlainClient = !(body.hasRemaining() && body.readBoolean());
-        FeedRead read = new FeedRead(
-                components, validator.getPartitionCount(), streamId, skipCount, (int) limit, isPlainClient);
-        VelocityException refusal = read.findForkRefusal();
-        if (refusal != null) {
-            throw refusal;
+        if (body.hasRemaining()) {
+            // Only nodes of release 0.3.0 need this flag, and its clients omit it in their first attempt.
+            body.readBoolean();
         }
-        return read;
+        return new FeedRead(components, validator.getPartitionCount(), streamId, skipCount, (int) limit);
     }
 
     /** Lists the delivered offsets of {@code sources} unless it is null. */
@@ -223,6 +220,7 @@ public final class ReadRequests {
             if (value != null) {
                 answer.writeVarLong(BindingRecord.getTargetPartition(value));
             } else if (components.windows().getRules().isActive()) {
+                // Without this flag, a client of release 0.3.0 skips its check for a lost quoted binding.
                 answer.writeBoolean(true);
             }
         }

@@ -138,16 +138,6 @@ public final class PartitionLineage {
         answer.writeList(forks, (fork, out) -> new Timeline(fork.id, fork.getOutcomeCount(streamId)).write(out));
     }
 
-    /** Returns the highest number of outcomes that has meant the same prefix of the feed ever since this cluster began. */
-    public long getMaxUnambiguousCount(int streamId) {
-        return forks.stream()
-                .dropWhile(fork -> !fork.id.equals(Timeline.CURRENT_CLUSTER))
-                .skip(1)
-                .mapToLong(fork -> fork.getOutcomeCount(streamId))
-                .min()
-                .orElse(Long.MAX_VALUE);
-    }
-
     void writeCheckpoint(ByteWriter metadata) {
         metadata.writeList(
                 forks,

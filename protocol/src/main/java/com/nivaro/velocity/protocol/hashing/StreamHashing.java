@@ -3,7 +3,6 @@ package com.nivaro.velocity.protocol.hashing;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,24 +19,15 @@ public record StreamHashing(
         @Nullable HashKey key,
         List<List<Integer>> hashAggregateIds) {
 
-    /** Reads the end of a frame. A node of release 0.1.0 sends only the first of the two lists. */
+    /** Skips the first of the two lists, in which a node of release 0.3.0 repeats the SipHash keys. */
     public static List<StreamHashing> readAll(ByteReader reader) {
-        List<HashKey> sipHashKeys = reader.readList(HashKey::read);
-        return reader.hasRemaining()
-                ? reader.readList(StreamHashing::read)
-                : sipHashKeys.stream()
-                        .map(key -> new StreamHashing(key.stream(), HashAlgorithm.SIPHASH, 0, key, List.of()))
-                        .toList();
+        reader.readList(HashKey::read);
+        return reader.readList(StreamHashing::read);
     }
 
-    /** A client of release 0.1.0 reads only the first list and uses SipHash, so no other key may be in it. */
+    /** The first list is empty: no supported client uses it, but each expects its count. */
     public static void writeAll(ByteWriter writer, List<StreamHashing> hashings) {
-        List<HashKey> sipHashKeys = hashings.stream()
-                .filter(hashing -> hashing.algorithm == HashAlgorithm.SIPHASH)
-                .map(StreamHashing::key)
-                .filter(Objects::nonNull)
-                .toList();
-        writer.writeList(sipHashKeys, HashKey::write).writeList(hashings, StreamHashing::write);
+        writer.writeVarLong(0).writeList(hashings, StreamHashing::write);
     }
 
     private static StreamHashing read(ByteReader reader) {

@@ -108,7 +108,7 @@ final class BackupDownload {
         try (ChannelStreams streams = ChannelStreams.connect(loops, node, options.tls())) {
             sendHello(streams, ticket, BackupServer.KEEP_ALIVE_PARTITION);
         } catch (IOException | MalformedDataException _) {
-            // Release 0.2.0 refuses it. The download reports any other failure of the node.
+            // The download reports a failure of the node.
         }
     }
 

@@ -5,6 +5,7 @@ import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.frame.ClientHello;
 import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.creation.FoundingStep.RestoreAnswer;
@@ -144,7 +145,7 @@ public final class EmptyNode implements ConnectionRouter {
     public void routeConnection(Hello hello, ByteReader rest, IncomingConnection connection) {
         switch (hello.role()) {
             case INITIALIZATION -> {
-                connection.authorizeInitialization(rest);
+                connection.authorizeInitialization(ClientHello.read(rest));
                 if (!initializationRequests.offer(connection)) {
                     throw new VelocityException(
                             ErrorCode.OVERLOADED, "%s initializations are waiting".formatted(MAX_QUEUED_REQUESTS));

@@ -5,6 +5,7 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.BackupTicket;
+import com.nivaro.velocity.protocol.frame.ClientHello;
 import com.nivaro.velocity.protocol.frame.FrameBuffer;
 import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.protocol.frame.Responses;
@@ -57,9 +58,9 @@ public final class IncomingConnection {
         return nodeId;
     }
 
-    /** Throws {@link VelocityException} unless {@code rest} holds the credential of an administrator. */
-    public void authorizeInitialization(ByteReader rest) {
-        Caller caller = authenticateCaller(rest, INITIALIZATION_OPERATION);
+    /** Throws {@link VelocityException} unless {@code hello} holds the credential of an administrator. */
+    public void authorizeInitialization(ClientHello hello) {
+        Caller caller = authenticateCaller(hello.credential(), INITIALIZATION_OPERATION);
         context.security()
                 .requireAccess(caller, Access.ADMINISTER_CLUSTER, Principal.ALL_STREAMS, INITIALIZATION_OPERATION);
         context.security().recordAdminAction(caller, INITIALIZATION_OPERATION, "");
@@ -103,8 +104,8 @@ public final class IncomingConnection {
     }
 
     /** Returns the authenticated caller, who counts against the node's limit of clients from now on. */
-    public Caller admitClient(ByteReader rest) {
-        Caller caller = authenticateCaller(rest, "binary:HELLO");
+    public Caller admitClient(ClientHello hello) {
+        Caller caller = authenticateCaller(hello.credential(), "binary:HELLO");
         clientAdmission.run();
         return caller;
     }
@@ -134,8 +135,7 @@ public final class IncomingConnection {
         });
     }
 
-    private Caller authenticateCaller(ByteReader rest, String operation) {
-        String secret = rest.hasRemaining() ? rest.readString() : "";
+    private Caller authenticateCaller(String secret, String operation) {
         return context.security()
                 .authenticateCaller(secret.isEmpty() ? null : secret, channel.remoteAddress(), operation);
     }

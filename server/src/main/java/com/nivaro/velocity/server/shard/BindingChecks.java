@@ -3,10 +3,8 @@ package com.nivaro.velocity.server.shard;
 import com.nivaro.velocity.client.Futures;
 import com.nivaro.velocity.client.RequestRouter;
 import com.nivaro.velocity.client.internal.call.FencingBarrier;
-import com.nivaro.velocity.client.internal.call.LossBarrier;
 import com.nivaro.velocity.engine.LossProgress;
 import com.nivaro.velocity.engine.Shard;
-import com.nivaro.velocity.engine.context.AcceptedLossTracker;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.MonotonicClock;
@@ -17,7 +15,6 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Responses;
-import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.server.network.NetworkContext;
 import java.time.Duration;
 import java.util.Optional;
@@ -36,13 +33,12 @@ final class BindingChecks {
 
     private final NetworkContext context;
     private final LongSupplier announcedSchemaVersion;
-    private final LossBarrier fencingBarrier = new FencingBarrier();
+    private final FencingBarrier fencingBarrier = new FencingBarrier();
     private long pendingBytes;
 
     /** What the partition of the idempotency key cannot know. */
     enum Check {
-        /** A binding of the quoted spelling, which a client of an earlier release does not look up. */
-        QUOTED_SPELLING,
+
         /** An outcome whose binding was given up by accepted data loss. It is the last check of a {@code BIND}. */
         KEPT_OUTCOME,
         /** Whether accepted data loss has taken the binding of a {@code DECIDE} since its {@code BIND}. */
@@ -95,7 +91,7 @@ final class BindingChecks {
                     startNanos,
                     deadlineNanos,
                     frame.readBytes(frame.getRemaining()));
-            startCheck(binding, connection.getLossTracker())
+            startCheck(binding)
                     .whenCompleteAsync(
                             (keptPosition, failure) -> finishCheck(
                                     connection, binding, failure == null ? keptPosition.orElse(null) : null, failure),
@@ -109,31 +105,18 @@ final class BindingChecks {
     }
 
     /** Returns the position of an outcome that replaces the binding. */
-    private CompletableFuture<Optional<Position>> startCheck(Binding binding, AcceptedLossTracker lossTracker) {
+    private CompletableFuture<Optional<Position>> startCheck(Binding binding) {
         RequestRouter router = context.requestRouter();
         if (router == null) {
             throw new VelocityException(ErrorCode.NO_QUORUM, "the node is starting");
         }
         if (pendingBytes > MAX_PENDING_BYTES) {
-            throw new VelocityException(
-                    ErrorCode.OVERLOADED,
-                    "too many decisions wait for a lookup by the node"
-                            + (binding.check == Check.QUOTED_SPELLING ? "; a current Java client avoids that" : ""));
+            throw new VelocityException(ErrorCode.OVERLOADED, "too many decisions wait for a lookup by the node");
         }
         long schemaVersion = announcedSchemaVersion.getAsLong();
         return switch (binding.check) {
-            case QUOTED_SPELLING ->
-                router.checkQuotedBinding(binding.body, schemaVersion, binding.deadlineNanos)
-                        .thenApply(_ -> Optional.empty());
             case KEPT_OUTCOME ->
-                router.checkKeptOutcomes(
-                        binding.body,
-                        context.view().isLevelActive(FeatureRange.SECOND_LEVEL)
-                                ? fencingBarrier
-                                : LossBarrier.forPropagatedTimeline(
-                                        lossTracker.getPropagatedTimeline(binding.startNanos)),
-                        schemaVersion,
-                        binding.deadlineNanos);
+                router.checkKeptOutcomes(binding.body, fencingBarrier, schemaVersion, binding.deadlineNanos);
             case LOST_BINDING ->
                 router.renewBinding(binding.body, binding.partition, schemaVersion, binding.deadlineNanos)
                         .thenApply(_ -> Optional.empty());
@@ -173,7 +156,7 @@ final class BindingChecks {
         } else if (!connection.isClosed()) {
             ByteReader request = encodeCheckedRequest(binding, remainingMillis);
             if (keptPosition == null) {
-                connection.dispatchRequest(request, binding.check != Check.QUOTED_SPELLING);
+                connection.dispatchRequest(request, true);
             } else {
                 connection.restoreBinding(request, keptPosition);
             }

@@ -61,7 +61,6 @@ final class ClientConnection extends FrameHandler implements ClientSession {
     private final Shard shard;
     private final ClientConnections clients;
 
-    private final ClientCapabilities capabilities;
     private final InputDelayTracker delayTracker;
 
     private FrameAuthorizer authorizer;
@@ -91,16 +90,11 @@ final class ClientConnection extends FrameHandler implements ClientSession {
     private boolean isContinuationQueued;
 
     ClientConnection(
-            Channel channel,
-            FrameBuffer frames,
-            Shard shard,
-            ClientConnections clients,
-            FrameAuthorizer authorizer,
-            ClientCapabilities capabilities) {
+            Channel channel, FrameBuffer frames, Shard shard, ClientConnections clients, FrameAuthorizer authorizer) {
         super(channel, frames, Limits.MAX_REQUEST_FRAME_BYTES);
         this.shard = shard;
         this.clients = clients;
-        this.capabilities = capabilities;
+
         this.authorizer = authorizer;
         channel.config().setWriteBufferWaterMark(PAUSE_LIMITS);
         delayTracker = new InputDelayTracker(
@@ -245,7 +239,7 @@ final class ClientConnection extends FrameHandler implements ClientSession {
 
     @Override
     public void receiveFrame(ByteReader frame) {
-        if (capabilities.acceptsClock() && FrameType.CLOCK.isTypeOf(frame)) {
+        if (FrameType.CLOCK.isTypeOf(frame)) {
             FrameType.read(frame);
             delayTracker.setSendTime(frame.readLong());
             return;
@@ -256,14 +250,7 @@ final class ClientConnection extends FrameHandler implements ClientSession {
     }
 
     private void receiveRequest(ByteReader frame) {
-        if (!authorizer.authorizeRequest(frame, responseBufferSupplier)) {
-            return;
-        }
-        if (!capabilities.findsQuotedKeys()
-                && clients.getSchema().mayHaveQuotedKeys()
-                && FrameType.BIND.isTypeOf(frame)) {
-            clients.getBindingChecks().receiveBinding(BindingChecks.Check.QUOTED_SPELLING, this, frame);
-        } else {
+        if (authorizer.authorizeRequest(frame, responseBufferSupplier)) {
             dispatchRequest(frame, false);
         }
     }
@@ -326,7 +313,7 @@ final class ClientConnection extends FrameHandler implements ClientSession {
 
     private void writeClockIfDue() {
         long nowNanos = MonotonicClock.nanoTime();
-        if (capabilities.acceptsClock() && nowNanos - nextClockNanos >= 0) {
+        if (nowNanos - nextClockNanos >= 0) {
             nextClockNanos = nowNanos + CLOCK_INTERVAL_NANOS;
             ClockFrames.writeFrame(responses, nowNanos);
         }

@@ -57,10 +57,9 @@ final class ClientConnections {
     }
 
     /** Returns the handler for a client that has sent HELLO, and queues its WELCOME. */
-    ClientConnection addConnection(
-            Channel channel, FrameBuffer frames, Shard shard, Caller caller, ClientCapabilities capabilities) {
+    ClientConnection addConnection(Channel channel, FrameBuffer frames, Shard shard, Caller caller) {
         FrameAuthorizer authorizer = new FrameAuthorizer(context.security(), caller, schema.getDescriptor());
-        ClientConnection connection = new ClientConnection(channel, frames, shard, this, authorizer, capabilities);
+        ClientConnection connection = new ClientConnection(channel, frames, shard, this, authorizer);
         connections.add(connection);
         channel.closeFuture().addListener(closed -> {
             connections.remove(connection);

@@ -2,6 +2,7 @@ package com.nivaro.velocity.server.shard;
 
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.frame.BackupTicket;
+import com.nivaro.velocity.protocol.frame.ClientHello;
 import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.server.metadata.ClusterView;
 import com.nivaro.velocity.server.network.ChannelStreams;
@@ -38,11 +39,9 @@ public record ShardRouter(
         ShardThread shard = shards.get(hello.shardIndex() % shards.size());
         switch (hello.role()) {
             case CLIENT -> {
-                Caller caller = connection.admitClient(rest);
-                ClientCapabilities capabilities = ClientCapabilities.read(rest);
+                Caller caller = connection.admitClient(ClientHello.read(rest));
                 connection.releaseChannel(
-                        CLIENT_READS_PER_ITERATION,
-                        (channel, frames) -> shard.adoptClient(channel, frames, caller, capabilities));
+                        CLIENT_READS_PER_ITERATION, (channel, frames) -> shard.adoptClient(channel, frames, caller));
             }
             case PEER -> {
                 int nodeId = connection.authenticateNode(hello, rest);
@@ -59,7 +58,7 @@ public record ShardRouter(
             }
             case FOUNDING -> connection.sendRefusal(IncomingConnection.createClusterExistsError());
             case INITIALIZATION -> {
-                connection.authorizeInitialization(rest);
+                connection.authorizeInitialization(ClientHello.read(rest));
                 connection.sendAnswer(writer -> writer.writeBoolean(false));
             }
             case CHECKPOINT_TRANSFER -> {

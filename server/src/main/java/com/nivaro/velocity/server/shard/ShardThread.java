@@ -371,9 +371,8 @@ public final class ShardThread implements ShardHost {
         return replicaReports;
     }
 
-    void adoptClient(Channel channel, FrameBuffer frames, Caller caller, ClientCapabilities capabilities) {
-        FrameHandler.adoptChannel(
-                loop, channel, () -> clients.addConnection(channel, frames, getShard(), caller, capabilities));
+    void adoptClient(Channel channel, FrameBuffer frames, Caller caller) {
+        FrameHandler.adoptChannel(loop, channel, () -> clients.addConnection(channel, frames, getShard(), caller));
     }
 
     void adoptPeer(Channel channel, FrameBuffer frames, int nodeId, int peerShardIndex) {

@@ -5,17 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ClusterLayout;
-import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataCommand;
-import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.SchemaRisk;
 import com.nivaro.velocity.protocol.SchemaSource;
-import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.Hashes;
-import com.nivaro.velocity.protocol.codec.MalformedDataException;
-import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.server.InProcessCluster;
-import com.nivaro.velocity.server.RawConnection;
 import com.nivaro.velocity.server.StoredLevels;
 import com.nivaro.velocity.server.config.ConfigException;
 import com.nivaro.velocity.server.config.NodeConfig;
@@ -23,7 +17,6 @@ import com.nivaro.velocity.server.restore.NodeRestore;
 import com.nivaro.velocity.server.restore.StoredBackups;
 import com.nivaro.velocity.storage.wal.MarkerFile;
 import java.io.IOException;
-import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -43,7 +36,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -66,8 +58,6 @@ final class ReleasedDataTest {
     static final String FIRST_RELEASE = "0.1.0";
 
     private static final Set<String> FIRST_LEVEL_RELEASES = Set.of(FIRST_RELEASE, "0.2.0");
-
-    private static final int REFUND_DECISION_ID = 3;
 
     /** Members that depend on the time of the request. */
     private static final Set<String> VARYING_MEMBERS = Set.of("as_of", "position", "token", "detail");
@@ -110,7 +100,7 @@ final class ReleasedDataTest {
         createCluster(UUID.fromString(recording.get("cluster_id").asString()));
         installDataDirectories("cluster.zip");
         cluster.startAllNodes();
-        assertNodesFindQuotedKeysForEarlierClients();
+
         assertRecordedAnswers();
         assertOutcomes("transactions/outcomes?after=" + recording.get("cursor").asString(), "outcomes_after_cursor");
         String token = recording.get("token").asString();
@@ -278,57 +268,6 @@ final class ReleasedDataTest {
         assertQuotedKeysKeepTheirIdentity();
     }
 
-    /** A client of 0.1.0 can have bound a quoted key in a cluster of either release, and sends a key without a lookup. */
-    private void assertNodesFindQuotedKeysForEarlierClients() throws IOException {
-        JsonNode outcome = recording
-                .get("outcomes")
-                .valueStream()
-                .filter(recorded ->
-                        recorded.path("idempotency_key").asString("").contains("-quoted-"))
-                .findFirst()
-                .orElseThrow();
-        String key = outcome.get("idempotency_key").asString().replace("\"", "");
-        String hash = outcome.get("key").asString().replaceFirst(".*:", "");
-        String otherHash = new UUID(1, 2).toString();
-        try (VelocityClient client = cluster.connectClient()) {
-            int partitionCount = client.getLayout().getPartitionCount();
-            assertThat(bindKey(partitionCount, key, otherHash)).isEqualTo(ErrorCode.IDENTITY_CONFLICT);
-            assertThat(bindKey(partitionCount, key, hash)).isNull();
-            assertThat(bindKey(partitionCount, "unused", otherHash)).isNull();
-            assertThat(client.getSchema().streams())
-                    .allMatch(stream -> stream.mayHaveQuotedKeys() == FIRST_LEVEL_RELEASES.contains(release));
-        }
-    }
-
-    /** Returns the definite refusal, or null. The only shard of node 3 holds every partition. */
-    private ErrorCode bindKey(int partitionCount, String idempotencyKey, String cardHash) {
-        ByteWriter key = new ByteWriter();
-        PackedText.write(key, idempotencyKey);
-        ByteWriter frame = new ByteWriter();
-        int prefixOffset = FrameType.BIND.beginFrame(frame);
-        frame.writeVarLong(1)
-                .writeVarLong(ClusterLayout.findPartition(key.getArray(), 0, key.getSize(), partitionCount))
-                .writeVarLong(30_000);
-        PackedText.write(
-                frame.writeVarLong(0).writeVarLong(REFUND_DECISION_ID).writeBytes(key.toByteArray()), cardHash);
-        PackedText.write(frame.writeBoolean(true), "absent");
-        frame.endLengthPrefix(prefixOffset);
-        AtomicReference<ErrorCode> refusal = new AtomicReference<>();
-        InProcessCluster.waitUntil("the binding has a definite answer", () -> {
-            try (Socket socket = RawConnection.openSocket(cluster.getPort(3), RawConnection.createClientHello())) {
-                RawConnection.readFrame(socket);
-                socket.getOutputStream().write(frame.toByteArray());
-                refusal.set(ErrorCode.findByWireCode(
-                        RawConnection.readResponse(socket).readByte()));
-            } catch (IOException | MalformedDataException _) {
-                // A node closes its clients' connections when it learns of the recorded data loss.
-                return false;
-            }
-            return refusal.get() == null || !refusal.get().isRetryable();
-        });
-        return refusal.get();
-    }
-
     /** A decision that the release made after its backup gets the same id again. 0.1.0 derived it from the quotes too. */
     private void assertQuotedKeysKeepTheirIdentity() throws Exception {
         String hashedKey = release.equals(FIRST_RELEASE) ? "\"lost\"" : "lost";
@@ -345,6 +284,13 @@ final class ReleasedDataTest {
                             .asString())
                     .isEqualTo(expectedId);
         }
+        for (String key : List.of("\"first-quoted-1\"", "first-quoted-1")) {
+            assertThat(sendDecision("transactions", "refund", key, "4000000000000077")
+                            .path("code")
+                            .asString())
+                    .as("key %s for another card", key)
+                    .isEqualTo("identity_conflict");
+        }
         for (String key : List.of("\"first-quoted-1\"", "first-quoted-1", "\"lost\"", "lost")) {
             assertThat(sendDecision("defects", "tagged", key).path("code").asString())
                     .as("key %s on another stream", key)
@@ -353,9 +299,13 @@ final class ReleasedDataTest {
     }
 
     private JsonNode sendDecision(String stream, String decision, String idempotencyKey) throws Exception {
+        return sendDecision(stream, decision, idempotencyKey, "5500000000000000");
+    }
+
+    private JsonNode sendDecision(String stream, String decision, String idempotencyKey, String card) throws Exception {
         ObjectNode request = JsonMapper.shared().createObjectNode();
         request.put("path", stream + "/decisions/" + decision).put("idempotency_key", idempotencyKey);
-        request.putObject("body").put("key", "5500000000000000").put("event_id", "absent");
+        request.putObject("body").put("key", card).put("event_id", "absent");
         return sendRequest(1, request);
     }
 

@@ -118,7 +118,7 @@ class AuthorizationTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = "CLOCK", mode = EnumSource.Mode.EXCLUDE) // It has no response.
     void checksFrameType(FrameType type) throws IOException {
         for (String name : List.of(NO_CREDENTIAL, WRONG_CREDENTIAL)) {
             try (Socket socket = sendHelloAndRequest(name, type)) {
@@ -301,11 +301,8 @@ class AuthorizationTest {
     }
 
     private static ByteWriter createHello(String name) {
-        ByteWriter frame = RawConnection.createClientHello();
-        if (getCredential(name) != null) {
-            frame.writeString(getCredential(name).getSecret()).endLengthPrefix(0);
-        }
-        return frame;
+        return RawConnection.createClientHello(
+                getCredential(name) == null ? "" : getCredential(name).getSecret(), 0);
     }
 
     private static VelocityClient buildClient(String name) {

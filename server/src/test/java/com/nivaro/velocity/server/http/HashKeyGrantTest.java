@@ -19,7 +19,6 @@ import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
-import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.protocol.frame.Welcome;
 import com.nivaro.velocity.protocol.hashing.StreamHashing;
 import com.nivaro.velocity.server.InProcessCluster;
@@ -263,10 +262,7 @@ class HashKeyGrantTest {
     }
 
     private static List<String> listStreamsWithKey(String name) throws IOException {
-        ByteWriter hello = new ByteWriter();
-        int prefixOffset = FrameType.HELLO.beginFrame(hello);
-        new Hello(Hello.Role.CLIENT, 0).write(hello);
-        hello.writeString(getSecret(name)).endLengthPrefix(prefixOffset);
+        ByteWriter hello = RawConnection.createClientHello(getSecret(name), 0);
         try (Socket socket = RawConnection.openSocket(cluster.getPort(2), hello)) {
             ByteReader frame = RawConnection.readFrame(socket);
             assertThat(FrameType.read(frame)).isEqualTo(FrameType.WELCOME);

@@ -11,13 +11,13 @@ import java.util.stream.IntStream;
  * Commits a fence in every partition. A decision then either precedes it in the log, or has its binding checked after
  * the loss. Thread-safe. See {@code journal/bugs/idempotency/decisions-across-a-data-loss.md}.
  */
-public final class FencingBarrier implements LossBarrier {
+public final class FencingBarrier {
     private record Fence(int partition, int bindingPartition, long timeline) {}
 
     /** A fence makes the running decisions retry, so a committed one is not sent again. */
     private final Set<Fence> committedFences = ConcurrentHashMap.newKeySet();
 
-    @Override
+    /** Covers the bindings that {@code bindingPartition} lost before {@code timeline}, in which it has answered a read. */
     public CompletableFuture<?> awaitDecisions(Call call, int bindingPartition, long timeline) {
         return CompletableFuture.allOf(
                 IntStream.range(0, call.cluster().getLayout().getPartitionCount())

@@ -1,7 +1,7 @@
 package com.nivaro.velocity.client.internal.connection;
 
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.ClientHello;
 import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.transport.TlsHandlers;
 import io.netty.channel.Channel;
@@ -41,10 +41,6 @@ public final class Handshake {
             SSLEngine engine = engineFactory.apply(address.getHostString(), address.getPort());
             channel.pipeline().addFirst(TlsHandlers.createClientHandler(engine));
         }
-        int prefixOffset = FrameType.HELLO.beginFrame(output);
-        hello.write(output);
-        // The flags say that this client looks up the quoted spelling of an idempotency key, and accepts CLOCK.
-        output.writeString(secret == null ? "" : secret).writeBoolean(true).writeBoolean(true);
-        output.endLengthPrefix(prefixOffset);
+        new ClientHello(secret == null ? "" : secret).writeFrame(output, hello);
     }
 }

@@ -26,7 +26,7 @@ final class NodeClock {
         }
     }
 
-    /** Writes nothing if the previous send time still holds, or the node has sent no reading, as up to release 0.2.0. */
+    /** Writes nothing if the previous send time still holds, or the node has sent no reading yet. */
     void writeSendTime(ByteWriter output, long nowNanos) {
         long nodeNanos = nowNanos + offsetNanos;
         if (hasSample && (!hasSendTime || Math.abs(nodeNanos - sendNanos) >= RESOLUTION_NANOS)) {

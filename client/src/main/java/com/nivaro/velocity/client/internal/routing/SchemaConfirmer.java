@@ -2,19 +2,14 @@ package com.nivaro.velocity.client.internal.routing;
 
 import static com.nivaro.velocity.protocol.ClusterLayout.METADATA_PARTITION;
 
-import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MonotonicClock;
-import com.nivaro.velocity.protocol.NodeAddress;
-import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Proves that the client's schema is current. A replica of the metadata group answers a PING to that group once a majority
@@ -53,19 +48,14 @@ final class SchemaConfirmer {
         List<Request<?>> requests = waitingRequests;
         waitingRequests = new ArrayList<>();
         long deadlineNanos = MonotonicClock.nanoTime() + ROUND_TIMEOUT_NANOS;
-        sendPing(Request.Kind.READ, METADATA_PARTITION, NodeAddress.NO_NODE, deadlineNanos)
-                .exceptionallyCompose(failure ->
-                        failure instanceof VelocityException refusal && refusal.getCode() == ErrorCode.INVALID_INPUT
-                                ? pingMajority(deadlineNanos)
-                                : CompletableFuture.failedFuture(failure))
-                .whenComplete((answer, failure) -> {
-                    if (failure == null) {
-                        eventLoop.execute(() -> finishRound(requests));
-                    } else {
-                        waitingRequests.addAll(requests);
-                        eventLoop.schedule(this::startRound, RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
-                    }
-                });
+        sendPing(deadlineNanos).whenComplete((answer, failure) -> {
+            if (failure == null) {
+                eventLoop.execute(() -> finishRound(requests));
+            } else {
+                waitingRequests.addAll(requests);
+                eventLoop.schedule(this::startRound, RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+            }
+        });
     }
 
     private void finishRound(List<Request<?>> requests) {
@@ -77,37 +67,15 @@ final class SchemaConfirmer {
         startRound();
     }
 
-    /** Nodes of 0.2.0 refuse a PING to the group. A majority of its replicas lacks at most a version that is being applied. */
-    private CompletableFuture<Boolean> pingMajority(long deadlineNanos) {
-        List<NodeAddress> replicas = Objects.requireNonNull(dispatcher.getPool().getMetadata())
-                .getLayout()
-                .getReplicas(METADATA_PARTITION);
-        CompletableFuture<Boolean> majority = new CompletableFuture<>();
-        AtomicInteger answerCount = new AtomicInteger();
-        CompletableFuture<?>[] answers = replicas.stream()
-                .map(node -> sendPing(Request.Kind.OPERATOR, 0, node.id(), deadlineNanos)
-                        .thenRun(() -> {
-                            if (answerCount.incrementAndGet() > replicas.size() / 2) {
-                                majority.complete(true);
-                            }
-                        }))
-                .toArray(CompletableFuture<?>[]::new);
-        CompletableFuture.allOf(answers).exceptionally(failure -> {
-            majority.completeExceptionally(failure);
-            return null;
-        });
-        return majority;
-    }
-
-    private CompletableFuture<Boolean> sendPing(Request.Kind kind, int partition, int nodeId, long deadlineNanos) {
+    private CompletableFuture<Boolean> sendPing(long deadlineNanos) {
         Request<Boolean> ping = new Request<>(
-                kind,
+                Request.Kind.READ,
                 FrameType.PING,
-                partition,
+                METADATA_PARTITION,
                 new ByteWriter(0),
                 deadlineNanos,
                 (answer, group, answerNodeId) -> true);
-        ping.pinnedNodeId = nodeId;
+
         ping.shardIndex = 0;
         ping.isCountedInFlight = false;
         dispatcher.addRequest(ping, MonotonicClock.nanoTime());
