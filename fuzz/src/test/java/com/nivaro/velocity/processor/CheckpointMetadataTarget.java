@@ -8,12 +8,15 @@ import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.codec.TaggedSections;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.List;
 
 /** Restores checkpoint metadata. What is accepted must survive an append, a trim and another checkpoint. */
 public final class CheckpointMetadataTarget implements FuzzTarget {
     static final long LOG_TIME = 1_800_000_000_000L;
+
+    private static final int TAGGED_VERSION = 7;
 
     static PartitionState createState(byte[] metadata) {
         return new PartitionState(Inputs.SCHEMA, 0, 1, 1, metadata);
@@ -42,7 +45,10 @@ public final class CheckpointMetadataTarget implements FuzzTarget {
 
     @Override
     public List<byte[]> createSeeds() {
-        return List.of(createCut().encodeMetadata());
+        byte[] positional = createCut().encodeMetadata();
+        ByteWriter tagged = new ByteWriter().writeByte(TAGGED_VERSION);
+        TaggedSections.EMPTY.write(tagged);
+        return List.of(positional, tagged.writeBytes(positional).toByteArray());
     }
 
     @Override

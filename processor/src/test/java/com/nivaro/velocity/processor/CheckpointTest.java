@@ -83,7 +83,7 @@ class CheckpointTest {
         assertThatThrownBy(() -> new PartitionState(other, 0, 1, 1, metadata)).hasMessageContaining("another schema");
         assertThatThrownBy(() -> new PartitionState(SCHEMA, 0, 2, 1, metadata))
                 .hasMessageContaining("expected partition 0 of 2");
-        metadata[0] = 7;
+        metadata[0] = 8;
         assertThatThrownBy(() -> new PartitionState(SCHEMA, 0, 1, 1, metadata))
                 .hasMessageContaining("format version=" + metadata[0]);
     }

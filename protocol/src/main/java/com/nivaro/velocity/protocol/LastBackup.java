@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param maxAgeMillis the age at which the next one is overdue, or 0 if none is expected
  * @param maxAgeCutTimeMillis the cut time of the backup that gave {@code maxAgeMillis}, at most {@code cutTimeMillis};
- *     only {@link MetadataState} encodes it, from the second feature level on
+ *     only {@link MetadataCodec} encodes it
  */
 public record LastBackup(long cutTimeMillis, long maxAgeMillis, long maxAgeCutTimeMillis) {
     /** The names of a node's counters. They are absent before the first backup. */

@@ -3,16 +3,17 @@ package com.nivaro.velocity.protocol;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.codec.TaggedSections;
+import com.nivaro.velocity.protocol.upgrade.Feature;
 import com.nivaro.velocity.protocol.upgrade.FeatureLevels;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Everything that the metadata group has agreed on. Immutable. The encoding must end its buffer: that of release 0.1.0
- * lacks the last members, and a later feature level may append others.
+ * Everything that the metadata group has agreed on. Immutable. A new member is a {@link MetadataSection}.
  *
  * @param version rises with every committed change; the {@code with} methods keep it
  * @param initialMembersChecksum distinguishes this creation of the cluster from any other with the same configuration
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param schemas every version of the schema, oldest first
  * @param lastBackup null before the first backup
  * @param formerAddresses those that a command has replaced, which no configuration file overrides the map with
- * @param registrations stored only if there is one or a later member follows, which takes the second feature level
+ * @param sections empty unless {@link Feature#TAGGED_SECTIONS} is active in {@code featureLevels}
  */
 public record MetadataState(
         long version,
@@ -34,91 +35,38 @@ public record MetadataState(
         @Nullable LastBackup lastBackup,
         List<NodeAddress> formerAddresses,
         ServiceHistory serviceHistory,
-        List<SourceRegistration> registrations) {
+        List<SourceRegistration> registrations,
+        TaggedSections sections) {
+    public MetadataState {
+        if (!sections.isEmpty() && !featureLevels.isActive(Feature.TAGGED_SECTIONS)) {
+            throw new MalformedDataException("metadata with activeLevel=%s cannot have the sections %s"
+                    .formatted(featureLevels.activeLevel(), sections.getTags()));
+        }
+    }
+
     public static MetadataState createInitial(ClusterLayout layout, String schemaText) {
-        int initialMembersChecksum = layout.getNodes().stream()
+        MetadataBuilder state = new MetadataBuilder(layout);
+        state.initialMembersChecksum = layout.getNodes().stream()
                 .map(node -> node.id() + ":" + node.zone())
                 .collect(Collectors.joining(","))
                 .hashCode();
-        return new MetadataState(
-                1,
-                initialMembersChecksum,
-                layout,
-                List.of(),
-                List.of(),
-                List.of(new SchemaSource(schemaText, false)),
-                FeatureLevels.createFinalized(FeatureRange.CURRENT_BUILD.maxLevel()),
-                null,
-                List.of(),
-                ServiceHistory.INITIAL,
-                List.of());
+        state.schemas = List.of(new SchemaSource(schemaText, false));
+        state.featureLevels = FeatureLevels.createFinalized(FeatureRange.CURRENT_BUILD.maxLevel());
+        return state.buildState();
     }
 
+    /** Consumes the rest of {@code reader}. */
     public static MetadataState read(ByteReader reader) {
-        MetadataState state = new MetadataState(
-                reader.readVarLong(),
-                reader.readInt(),
-                ClusterLayout.read(reader),
-                reader.readList(PlannedMove::read),
-                reader.readList(ByteReader::readVarInt),
-                readSchemas(reader),
-                reader.hasRemaining() ? FeatureLevels.read(reader) : FeatureLevels.FIRST,
-                reader.hasRemaining() && reader.readBoolean() ? LastBackup.read(reader) : null,
-                reader.hasRemaining() ? reader.readList(NodeAddress::read) : List.of(),
-                reader.hasRemaining() ? ServiceHistory.read(reader) : ServiceHistory.INITIAL,
-                reader.hasRemaining() ? reader.readList(SourceRegistration::read) : List.of());
-        if (state.schemas.isEmpty()) {
-            throw new MalformedDataException("the metadata has no schema");
-        }
-        for (PlannedMove move : state.plan) {
-            if (state.layout.findNode(move.nodeId()) == null
-                    || (move.partition() >= state.layout.getPartitionCount()
-                            && move.partition() != ClusterLayout.METADATA_PARTITION)) {
-                throw new MalformedDataException("%s names an unknown node or partition".formatted(move));
-            }
-        }
-        LastBackup backup = state.lastBackup;
-        return backup != null && reader.hasRemaining()
-                ? state.withLastBackup(backup.withMaxAgeCutTime(reader.readVarLong()))
-                : state;
+        return MetadataCodec.readState(reader);
     }
 
+    /** Nothing may follow the state in {@code writer}. */
     public void write(ByteWriter writer) {
-        layout.write(writer.writeVarLong(version).writeInt(initialMembersChecksum));
-        writer.writeList(plan, PlannedMove::write)
-                .writeList(removedNodeIds, (nodeId, out) -> out.writeVarLong(nodeId))
-                .writeList(schemas, (source, out) -> source.withoutCompiled().write(out));
-        schemas.forEach(source -> writer.writeSizedBytes(source.compiled()));
-        featureLevels.write(writer);
-        writer.writeBoolean(lastBackup != null);
-        if (lastBackup != null) {
-            lastBackup.write(writer);
-        }
-        writer.writeList(formerAddresses, NodeAddress::write);
-        LastBackup inheriting = lastBackup != null && lastBackup.maxAgeCutTimeMillis() != lastBackup.cutTimeMillis()
-                ? lastBackup
-                : null;
-        boolean endsWithHistory = registrations.isEmpty() && inheriting == null;
-        serviceHistory.write(writer, endsWithHistory);
-        if (!endsWithHistory) {
-            writer.writeList(registrations, SourceRegistration::write);
-        }
-        if (inheriting != null) {
-            writer.writeVarLong(inheriting.maxAgeCutTimeMillis());
-        }
+        MetadataCodec.writeState(this, writer);
     }
 
-    /** The encoding of release 0.1.0 ends before the compiled forms, so its clients can read this one. */
-    private static List<SchemaSource> readSchemas(ByteReader reader) {
-        List<SchemaSource> sources = reader.readList(SchemaSource::read);
-        if (!reader.hasRemaining()) {
-            return SchemaSource.markFirstReleaseSuccessor(sources);
-        }
-        List<SchemaSource> compiledSources = new ArrayList<>();
-        for (SchemaSource source : sources) {
-            compiledSources.add(new SchemaSource(source.text(), source.backfills(), reader.readSizedBytes()));
-        }
-        return List.copyOf(compiledSources);
+    public <T> T getSection(MetadataSection<T> section) {
+        return section.getValue(sections);
     }
 
     /** Returns the map with the addresses of {@code configuredNodes}, except those that a command has replaced. */
@@ -140,152 +88,55 @@ public record MetadataState(
     }
 
     public MetadataState withVersion(long newVersion) {
-        return new MetadataState(
-                newVersion,
-                initialMembersChecksum,
-                layout,
-                plan,
-                removedNodeIds,
-                schemas,
-                featureLevels,
-                lastBackup,
-                formerAddresses,
-                serviceHistory,
-                registrations);
+        return copyState(copy -> copy.version = newVersion);
     }
 
     public MetadataState withInitialMembersChecksum(int checksum) {
-        return new MetadataState(
-                version,
-                checksum,
-                layout,
-                plan,
-                removedNodeIds,
-                schemas,
-                featureLevels,
-                lastBackup,
-                formerAddresses,
-                serviceHistory,
-                registrations);
+        return copyState(copy -> copy.initialMembersChecksum = checksum);
     }
 
     public MetadataState withPlacement(ClusterLayout newLayout, List<PlannedMove> newPlan) {
-        return new MetadataState(
-                version,
-                initialMembersChecksum,
-                newLayout,
-                List.copyOf(newPlan),
-                removedNodeIds,
-                schemas,
-                featureLevels,
-                lastBackup,
-                formerAddresses,
-                serviceHistory,
-                registrations);
+        return copyState(copy -> {
+            copy.layout = newLayout;
+            copy.plan = newPlan;
+        });
     }
 
     public MetadataState withRemovedNodeIds(List<Integer> nodeIds) {
-        return new MetadataState(
-                version,
-                initialMembersChecksum,
-                layout,
-                plan,
-                List.copyOf(nodeIds),
-                schemas,
-                featureLevels,
-                lastBackup,
-                formerAddresses,
-                serviceHistory,
-                registrations);
+        return copyState(copy -> copy.removedNodeIds = nodeIds);
     }
 
     public MetadataState withSchemas(List<SchemaSource> newSchemas) {
-        return new MetadataState(
-                version,
-                initialMembersChecksum,
-                layout,
-                plan,
-                removedNodeIds,
-                List.copyOf(newSchemas),
-                featureLevels,
-                lastBackup,
-                formerAddresses,
-                serviceHistory,
-                registrations);
+        return copyState(copy -> copy.schemas = newSchemas);
     }
 
     public MetadataState withFeatureLevels(FeatureLevels levels) {
-        return new MetadataState(
-                version,
-                initialMembersChecksum,
-                layout,
-                plan,
-                removedNodeIds,
-                schemas,
-                levels,
-                lastBackup,
-                formerAddresses,
-                serviceHistory,
-                registrations);
+        return copyState(copy -> copy.featureLevels = levels);
     }
 
     public MetadataState withLastBackup(LastBackup backup) {
-        return new MetadataState(
-                version,
-                initialMembersChecksum,
-                layout,
-                plan,
-                removedNodeIds,
-                schemas,
-                featureLevels,
-                backup,
-                formerAddresses,
-                serviceHistory,
-                registrations);
+        return copyState(copy -> copy.lastBackup = backup);
     }
 
     public MetadataState withFormerAddresses(List<NodeAddress> addresses) {
-        return new MetadataState(
-                version,
-                initialMembersChecksum,
-                layout,
-                plan,
-                removedNodeIds,
-                schemas,
-                featureLevels,
-                lastBackup,
-                List.copyOf(addresses),
-                serviceHistory,
-                registrations);
+        return copyState(copy -> copy.formerAddresses = addresses);
     }
 
     public MetadataState withServiceHistory(ServiceHistory history) {
-        return new MetadataState(
-                version,
-                initialMembersChecksum,
-                layout,
-                plan,
-                removedNodeIds,
-                schemas,
-                featureLevels,
-                lastBackup,
-                formerAddresses,
-                history,
-                registrations);
+        return copyState(copy -> copy.serviceHistory = history);
     }
 
     public MetadataState withRegistrations(List<SourceRegistration> newRegistrations) {
-        return new MetadataState(
-                version,
-                initialMembersChecksum,
-                layout,
-                plan,
-                removedNodeIds,
-                schemas,
-                featureLevels,
-                lastBackup,
-                formerAddresses,
-                serviceHistory,
-                List.copyOf(newRegistrations));
+        return copyState(copy -> copy.registrations = newRegistrations);
+    }
+
+    public <T> MetadataState withSection(MetadataSection<T> section, T value) {
+        return copyState(copy -> copy.sections = section.replaceValue(sections, value));
+    }
+
+    private MetadataState copyState(Consumer<MetadataBuilder> change) {
+        MetadataBuilder copy = new MetadataBuilder(this);
+        change.accept(copy);
+        return copy.buildState();
     }
 }

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  * @param metadataTimeline the {@linkplain Timelines timeline} in which the metadata group has committed this state
  * @param highestTimeline the highest in which any group has had an owner
  * @param unservedPartitions those that have had no owner since the cluster was restored from a backup
- * @param restoreOrigin omitted at the end of a buffer if it is {@link RestoreOrigin#NONE}, as at the first feature level
+ * @param restoreOrigin omitted at the end of a buffer if it is {@link RestoreOrigin#NONE}
  */
 public record ServiceHistory(
         long metadataTimeline, long highestTimeline, List<Integer> unservedPartitions, RestoreOrigin restoreOrigin) {

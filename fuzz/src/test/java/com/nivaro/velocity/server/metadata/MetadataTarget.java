@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.fuzz.FuzzTarget;
 import com.nivaro.velocity.fuzz.Inputs;
+import com.nivaro.velocity.protocol.LastBackup;
 import com.nivaro.velocity.protocol.MetadataCommand;
+import com.nivaro.velocity.protocol.MetadataSection;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.SchemaSource;
@@ -32,20 +34,26 @@ public final class MetadataTarget implements FuzzTarget {
             new NodeReport(
                             2,
                             List.of(new ReplicaReport(0, 4, 1000)),
-                            new FeatureRange(1, 2),
-                            FeatureLevels.FIRST,
+                            FeatureRange.CURRENT_BUILD,
+                            new FeatureLevels(2, 3),
                             new DiskReport(9000, 100, 200, 300, Map.of(0, 500L)),
                             new MemoryReport(400, 8000),
                             1,
                             new SchemaSource("", false, new byte[] {1}))
                     .write(steps.writeByte(nodeId));
         }
-        new MetadataCommand.FinalizeUpgrade(2).write(steps.writeByte(NodeAddress.NO_NODE));
+        new MetadataCommand.FinalizeUpgrade(3).write(steps.writeByte(NodeAddress.NO_NODE));
         new MetadataCommand.CancelMoves().write(steps.writeByte(NodeAddress.NO_NODE));
         new MetadataCommand.RemoveNodes(List.of(1)).write(steps.writeByte(NodeAddress.NO_NODE));
         ByteWriter snapshot = new ByteWriter().writeBoolean(true);
         new MetadataSnapshot(RecoveryPoint.EMPTY, INITIAL_STATE).write(snapshot);
-        return List.of(steps.toByteArray(), snapshot.toByteArray());
+        ByteWriter taggedSnapshot = new ByteWriter().writeBoolean(true);
+        var section =
+                new MetadataSection<>(1000, "", ByteReader::readString, (text, writer) -> writer.writeString(text));
+        MetadataState tagged =
+                INITIAL_STATE.withLastBackup(new LastBackup(5, 6)).withSection(section, "value");
+        new MetadataSnapshot(RecoveryPoint.EMPTY, tagged).write(taggedSnapshot);
+        return List.of(steps.toByteArray(), snapshot.toByteArray(), taggedSnapshot.toByteArray());
     }
 
     @Override

@@ -2,27 +2,35 @@ package com.nivaro.velocity.processor.state;
 
 import com.nivaro.velocity.processor.aggregate.InexactTotals;
 import com.nivaro.velocity.processor.compiler.SchemaException;
-import com.nivaro.velocity.processor.format.FormatVersions;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.codec.TaggedSections;
 import java.util.List;
 import java.util.function.Supplier;
 
 /**
  * The format of the state that is neither a record nor a window input: a {@code u8} format version, the identity of the
- * partition and of its first schema, the revisions that lead to the current one, and then each component's own section.
+ * partition and of its first schema, the revisions that lead to the current one, and then each component's positional member.
+ * Those are fixed. New state is a {@link CheckpointSection}.
  */
-public record CheckpointMetadata(int partition, int partitionCount) {
+public record CheckpointMetadata(int partition, int partitionCount, List<CheckpointSection> knownSections) {
+    /** {@link TaggedSections}, and then the metadata in one of the other formats. It is used only if there is a section. */
+    private static final int TAGGED_VERSION = 7;
+
     private static final int VERSION = 5;
 
-    /** Has a section on accepted data loss before the outbox. Only commands of the second feature level fill that. */
+    /** Has members on accepted data loss before the outbox. */
     private static final int DATA_LOSS_VERSION = 6;
 
-    /** The format of release 0.1.0, which lacks the sections that {@link #restoreState} reads conditionally. */
+    /** The format of release 0.1.0, which lacks the members that {@link #restorePositionalMembers} reads conditionally. */
     private static final int RELEASED_VERSION = 4;
+
+    public CheckpointMetadata(int partition, int partitionCount) {
+        this(partition, partitionCount, CheckpointSection.ALL);
+    }
 
     /** Captures the state. Any thread may call the result, which joins the parts. */
     public Supplier<byte[]> captureState(PartitionComponents components) {
@@ -31,7 +39,9 @@ public record CheckpointMetadata(int partition, int partitionCount) {
         boolean hasDataLoss = components.lineage().hasFirstOffsets()
                 || components.lineage().hasStepDownAt(offset)
                 || !inexactTotals.isEmpty();
-        ByteWriter metadata = new ByteWriter(1024).writeByte(hasDataLoss ? DATA_LOSS_VERSION : VERSION);
+        ByteWriter metadata = new ByteWriter(1024);
+        writeSections(components, metadata);
+        metadata.writeByte(hasDataLoss ? DATA_LOSS_VERSION : VERSION);
         metadata.writeVarLong(partition).writeVarLong(partitionCount);
         Schema schema = components.getSchema();
         metadata.writeLong(schema.getOriginChecksum());
@@ -71,11 +81,42 @@ public record CheckpointMetadata(int partition, int partitionCount) {
         };
     }
 
+    private void writeSections(PartitionComponents components, ByteWriter metadata) {
+        TaggedSections sections = TaggedSections.EMPTY;
+        for (CheckpointSection section : knownSections) {
+            sections = sections.withSection(
+                    section.tag(), writer -> section.encoder().accept(components, writer));
+        }
+        if (!sections.isEmpty()) {
+            sections.write(metadata.writeByte(TAGGED_VERSION));
+        }
+    }
+
+    /** Throws {@link IllegalStateException} for an unknown format version or section, which the next checkpoint would drop. */
     public void restoreState(byte[] encoded, PartitionComponents components) {
-        boolean isReleased = encoded.length > 0 && encoded[0] == RELEASED_VERSION;
-        boolean hasDataLoss = encoded.length > 0 && encoded[0] == DATA_LOSS_VERSION;
-        ByteReader metadata = FormatVersions.readVersion(
-                new ByteReader(encoded), isReleased || hasDataLoss ? encoded[0] : VERSION, "checkpoint metadata");
+        ByteReader metadata = new ByteReader(encoded);
+        int version = metadata.readByte();
+        TaggedSections sections = TaggedSections.EMPTY;
+        if (version == TAGGED_VERSION) {
+            sections = TaggedSections.read(metadata);
+            version = metadata.readByte();
+        }
+        List<Integer> knownTags =
+                knownSections.stream().map(CheckpointSection::tag).toList();
+        if (version < RELEASED_VERSION || version > DATA_LOSS_VERSION || !knownTags.containsAll(sections.getTags())) {
+            throw new IllegalStateException(
+                    "checkpoint metadata has format version=%s and the sections %s, but this release reads versions %s to %s and the sections %s"
+                            .formatted(version, sections.getTags(), RELEASED_VERSION, TAGGED_VERSION, knownTags));
+        }
+        restorePositionalMembers(version, metadata, components);
+        for (CheckpointSection section : knownSections) {
+            sections.decodeSection(section.tag(), reader -> section.decoder().accept(components, reader));
+        }
+    }
+
+    private void restorePositionalMembers(int version, ByteReader metadata, PartitionComponents components) {
+        boolean isReleased = version == RELEASED_VERSION;
+        boolean hasDataLoss = version == DATA_LOSS_VERSION;
         int storedPartition = metadata.readVarInt();
         int storedPartitionCount = metadata.readVarInt();
         if (storedPartition != partition || storedPartitionCount != partitionCount) {

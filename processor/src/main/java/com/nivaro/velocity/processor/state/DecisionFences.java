@@ -18,7 +18,7 @@ public final class DecisionFences {
         return count;
     }
 
-    /** The section is the last one, and is empty without a fence, so that release 0.2.0 can read the checkpoint. */
+    /** This is the last positional member, and is omitted without a fence. */
     void writeCheckpoint(ByteWriter metadata) {
         if (count > 0) {
             metadata.writeVarLong(count);

@@ -5,7 +5,7 @@ package com.nivaro.velocity.protocol.upgrade;
  * {@link FeatureGate#isActive}, and a reader accepts both forms. No constant is stored or sent, so the order is free.
  */
 public enum Feature {
-    /** The cluster metadata and the metadata of checkpoints end with tagged sections. */
+    /** The cluster metadata and the metadata of checkpoints can have tagged sections. */
     TAGGED_SECTIONS(3),
     ;
 

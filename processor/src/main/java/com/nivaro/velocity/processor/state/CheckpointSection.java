@@ -1,0 +1,22 @@
+package com.nivaro.velocity.processor.state;
+
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.TaggedSections;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/**
+ * A part of {@link CheckpointMetadata} that is stored in its {@link TaggedSections}.
+ *
+ * @param encoder must write nothing until the partition has applied a command of feature level 3 or higher, since release
+ *     0.3.0 cannot read a checkpoint with a section
+ * @param decoder runs after the positional members have been restored, and only if the checkpoint has the section
+ */
+public record CheckpointSection(
+        int tag,
+        BiConsumer<PartitionComponents, ByteWriter> encoder,
+        BiConsumer<PartitionComponents, ByteReader> decoder) {
+    /** One element per section, each with the next free tag. They are restored in this order. */
+    public static final List<CheckpointSection> ALL = List.of();
+}
