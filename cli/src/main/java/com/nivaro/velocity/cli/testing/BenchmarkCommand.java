@@ -5,6 +5,7 @@ import com.nivaro.velocity.cli.common.TextTable;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.upgrade.FeatureLevels;
+import com.nivaro.velocity.testkit.ReportJson;
 import com.nivaro.velocity.testkit.cluster.ClusterPlan;
 import com.nivaro.velocity.testkit.cluster.ClusterSettings;
 import com.nivaro.velocity.testkit.cluster.Installation;
@@ -12,6 +13,10 @@ import com.nivaro.velocity.testkit.cluster.LocalCluster;
 import com.nivaro.velocity.testkit.cluster.LocalNode;
 import com.nivaro.velocity.testkit.cluster.TemporaryCluster;
 import com.nivaro.velocity.testkit.cluster.ToolCpus;
+import com.nivaro.velocity.testkit.disk.DiskControl;
+import com.nivaro.velocity.testkit.faults.BenchmarkFault;
+import com.nivaro.velocity.testkit.faults.FaultBenchmark;
+import com.nivaro.velocity.testkit.faults.FaultBenchmarkReport;
 import com.nivaro.velocity.testkit.load.LoadOptions;
 import com.nivaro.velocity.testkit.load.LoadRun;
 import com.nivaro.velocity.testkit.os.CpuSet;
@@ -23,6 +28,7 @@ import com.nivaro.velocity.testkit.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -47,18 +53,8 @@ public final class BenchmarkCommand implements Callable<Integer> {
     private static final int DEFAULT_CPUS_PER_NODE = 8;
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(10);
 
-    private record Result(LoadReport report, double cpuMicrosPerAuthorization, String summary) {
-        boolean isSustained() {
-            return report.limitHeld() && report.valid() && report.violationCount() == 0;
-        }
-
-        String describeVerdict() {
-            if (report.violationCount() > 0) {
-                return "wrong answers";
-            }
-            return (report.limitHeld() ? "limit held" : "limit missed") + (report.valid() ? "" : "; generator late");
-        }
-    }
+    /** {@code summary} has the lines that follow the generator's report. */
+    private record Result(Measurement measurement, String summary) {}
 
     @Option(
             names = {"--rate", "--rates"},
@@ -72,6 +68,12 @@ public final class BenchmarkCommand implements Callable<Integer> {
 
     @Mixin
     private ClusterShapeOptions shape = new ClusterShapeOptions();
+
+    @Mixin
+    private FaultOptions faultOptions = new FaultOptions();
+
+    @Option(names = "--json", paramLabel = "F", description = "Also write the results to F, one line of JSON per rate.")
+    private @Nullable Path jsonFile;
 
     @Option(names = "--zone-rtt", paramLabel = "DURATION", description = "Between zones (default: 2ms).")
     private Duration zoneRoundTrip = ClusterCommand.DEFAULT_ZONE_ROUND_TRIP;
@@ -112,16 +114,31 @@ public final class BenchmarkCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException, IOException {
+        FaultBenchmark.Plan faultPlan = faultOptions.createPlan();
+        if (faultPlan != null) {
+            if (killsZone) {
+                throw new IllegalArgumentException("--faults needs all zones, so it excludes --zone-down");
+            }
+            workloadOptions.addDefault("duration", "10m");
+        }
+        List<BenchmarkFault.Kind> faultKinds = faultPlan == null
+                ? List.of()
+                : faultPlan.faults().stream().map(BenchmarkFault::kind).toList();
         List<Workload> workloads = loadWorkloads();
+        if (jsonFile != null) {
+            Files.writeString(jsonFile, "");
+        }
         Path parentDirectory = Objects.requireNonNullElse(
                 dataDirectory, Installation.findInstallation().getDefaultDataDirectory());
         List<Result> results = new ArrayList<>();
         Installation installation =
                 nodeCheckout == null ? Installation.findInstallation() : Installation.buildCheckout(nodeCheckout);
-        String setup;
         try (TemporaryCluster temporaryCluster = new TemporaryCluster(parentDirectory, installation);
                 IdlePoller _ = pollsIdleCpus ? new IdlePoller() : null) {
             CpuSet allCpus = CpuSet.getAllowedCpus();
+            if (faultKinds.stream().anyMatch(BenchmarkFault.Kind::needsDiskAgent)) {
+                new DiskControl(temporaryCluster.getCluster().getDirectory()).installAgent();
+            }
             LocalCluster cluster = temporaryCluster.startCluster(
                     addRetention(
                             resolveSettings(allCpus),
@@ -130,8 +147,12 @@ public final class BenchmarkCommand implements Callable<Integer> {
                     nodeSettings);
             ToolCpus toolCpus = ToolCpus.divideCpus(cluster.getRemainingCpus());
 
-            setup = describeCluster(cluster.getState().plan(), allCpus) + "; " + temporaryCluster.describeNetwork();
+            String setup =
+                    describeCluster(cluster.getState().plan(), allCpus) + "; " + temporaryCluster.describeNetwork();
             System.out.println(setup);
+            if (cluster.getState().lab() == null && faultKinds.stream().anyMatch(BenchmarkFault.Kind::needsLab)) {
+                throw new IllegalArgumentException("the cuts and slow-link of --faults need the zone lab");
+            }
             if (nodeCheckout != null && isFirstRelease(cluster)) {
                 workloadOptions.addDefault("cluster_is_first_release", "true");
                 workloads = loadWorkloads();
@@ -139,19 +160,36 @@ public final class BenchmarkCommand implements Callable<Integer> {
             try (HostProbe probe = new HostProbe(cluster.getDirectory().resolve("fsync-probe"))) {
                 for (Workload workload : workloads) {
                     // A checkpoint would change the next rate's start or the restart, and needs every node.
-                    boolean measuresStorage = results.size() == workloads.size() - 1 && !timesRestart && !killsZone;
-                    results.add(runWorkload(cluster, workload, toolCpus, probe, measuresStorage));
+                    boolean measuresStorage =
+                            results.size() == workloads.size() - 1 && !timesRestart && !killsZone && faultPlan == null;
+                    results.add(runWorkload(cluster, setup, workload, faultPlan, toolCpus, probe, measuresStorage));
+                    if (jsonFile != null) {
+                        Files.writeString(
+                                jsonFile,
+                                ReportJson.toJson(results.getLast().measurement()) + "\n",
+                                StandardOpenOption.APPEND);
+                    }
                 }
+            }
+            if (results.stream().anyMatch(result -> result.measurement().hasFailed())) {
+                System.out.println("The nodes' logs are in " + temporaryCluster.copyLogs());
             }
             if (timesRestart) {
                 timeRestart(cluster);
             }
         }
-        System.out.printf("%n%s%n%s", setup, results.getLast().summary());
-        printSummary(results);
-        return results.stream().allMatch(result -> result.report().violationCount() == 0)
-                ? ExitCode.OK
-                : ExitCode.SOFTWARE;
+        Measurement last = results.getLast().measurement();
+        System.out.printf(
+                "%n%s%n%s%s",
+                last.setup(), last.formatVerdicts(), results.getLast().summary());
+        List<Measurement> measurements =
+                results.stream().map(Result::measurement).toList();
+        if (last.faults() == null) {
+            printSummary(measurements);
+        } else {
+            System.out.print(last.faults().formatTable());
+        }
+        return measurements.stream().anyMatch(Measurement::hasFailed) ? ExitCode.SOFTWARE : ExitCode.OK;
     }
 
     private List<Workload> loadWorkloads() {
@@ -206,8 +244,14 @@ public final class BenchmarkCommand implements Callable<Integer> {
     }
 
     private Result runWorkload(
-            LocalCluster cluster, Workload workload, ToolCpus toolCpus, HostProbe probe, boolean measuresStorage)
-            throws InterruptedException {
+            LocalCluster cluster,
+            String setup,
+            Workload workload,
+            FaultBenchmark.@Nullable Plan faultPlan,
+            ToolCpus toolCpus,
+            HostProbe probe,
+            boolean measuresStorage)
+            throws InterruptedException, IOException {
         System.out.printf("%nOffering %.0f authorizations/s%n", workload.rate());
         ResourceMonitor monitor = new ResourceMonitor(cluster, workload.getMeanRate());
         toolCpus.otherThreads().pinCurrentProcess();
@@ -220,7 +264,16 @@ public final class BenchmarkCommand implements Callable<Integer> {
                     node -> killsZone && node.zone().equals(cluster.getZones().getLast());
             cluster.getNodes().stream().filter(isKilled).forEach(node -> cluster.killNode(node.id()));
             run.awaitMeasurementStart();
-            monitor.recordSamples(workload.duration());
+            FaultBenchmark faults =
+                    faultPlan == null ? null : new FaultBenchmark(cluster, run, workload, faultPlan, System.out);
+            if (faults == null) {
+                monitor.recordSamples(workload.duration());
+            } else {
+                monitor.recordSample();
+                faults.injectFaults(monitor::recordSample);
+                monitor.recordSample();
+                run.stopTraffic();
+            }
             run.awaitTrafficEnd();
             // The check of the history is parallel.
             toolCpus.getGeneratorCpus().pinCurrentProcess();
@@ -232,9 +285,21 @@ public final class BenchmarkCommand implements Callable<Integer> {
                     ? "At rest      %s%n".formatted(StoredBytes.measureAfterCheckpoint(cluster, retainedCount))
                     : "";
             LoadReport report = run.awaitReport();
-            String summary = host.formatSummary(report) + monitor.formatSummary() + storage;
-            System.out.printf("%n%s%n%s%s", monitor.formatSamples(), report.toTable(), summary);
-            return new Result(report, monitor.getMicrosPerAuthorization(), summary);
+            Measurement measurement = new Measurement(
+                    setup,
+                    report,
+                    host.summarizeMeasurement(),
+                    monitor.summarizeSamples(),
+                    faults == null ? null : faults.createReport());
+            String summary =
+                    host.formatSummary(report) + measurement.resources().formatLines() + storage;
+            FaultBenchmarkReport faultReport = measurement.faults();
+            System.out.printf(
+                    "%n%s%n%s%s",
+                    faultReport == null ? monitor.formatSamples() : faultReport.formatTable(),
+                    report.toTable(),
+                    summary);
+            return new Result(measurement, summary);
         }
     }
 
@@ -263,7 +328,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
                 TextTable.formatDecimal((System.nanoTime() - startNanos) / 1e9));
     }
 
-    private static void printSummary(List<Result> results) {
+    private static void printSummary(List<Measurement> results) {
         TextTable table = new TextTable(
                 "offered/s",
                 "achieved/s",
@@ -275,8 +340,8 @@ public final class BenchmarkCommand implements Callable<Integer> {
                 "CPU us",
                 "violations",
                 "result");
-        for (Result result : results) {
-            LoadReport report = result.report();
+        for (Measurement result : results) {
+            LoadReport report = result.load();
             LoadReport.Latency latency = report.authorization();
             table.addRow(
                     Math.round(report.offeredRate()),
@@ -286,13 +351,13 @@ public final class BenchmarkCommand implements Callable<Integer> {
                     TextTable.formatDecimal(latency.p999Ms()),
                     TextTable.formatDecimal(latency.maxMs()),
                     latency.lateCount(),
-                    TextTable.formatDecimal(result.cpuMicrosPerAuthorization()),
+                    TextTable.formatDecimal(result.resources().cpuMicros()),
                     report.violationCount(),
                     result.describeVerdict());
         }
         long sustainedRate = results.stream()
-                .filter(Result::isSustained)
-                .mapToLong(result -> Math.round(result.report().offeredRate()))
+                .filter(Measurement::holdsRate)
+                .mapToLong(result -> Math.round(result.load().offeredRate()))
                 .max()
                 .orElse(0);
         System.out.print(table.formatTable());

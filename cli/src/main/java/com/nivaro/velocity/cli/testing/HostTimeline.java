@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** What a {@link HostProbe} has seen in each second of a run, so that a stall can be attributed. Thread-safe. */
 final class HostTimeline {
@@ -41,21 +42,27 @@ final class HostTimeline {
                 Locale.ROOT, "  fsync max %6.2f ms  steal %4.1f%%", interval.syncMaxMs(), interval.stealPercent());
     }
 
+    /** Returns null if no measured second has ended. */
+    synchronized HostProbe.@Nullable Interval summarizeMeasurement() {
+        return measuredMarks.isEmpty()
+                ? null
+                : probe.summarizeInterval(measuredMarks.getFirst(), measuredMarks.getLast());
+    }
+
     /** Returns nothing if no measured second has ended. */
     synchronized String formatSummary(LoadReport report) {
-        if (measuredMarks.isEmpty()) {
+        HostProbe.Interval total = summarizeMeasurement();
+        if (total == null) {
             return "";
         }
-        HostProbe.Interval total = probe.summarizeInterval(measuredMarks.getFirst(), measuredMarks.getLast());
         return String.format(
                 Locale.ROOT,
-                "Host         steal %.2f%%%s; fsync probe p99.9 %.1f ms, max %.1f ms; send delay p99.9 %.2f ms%n"
-                        + "Worst        %s%n",
+                "Host         steal %.2f%%%s; fsync probe p50 %.1f, p99.9 %.1f, max %.1f ms%n" + "Worst        %s%n",
                 total.stealPercent(),
                 total.stealPercent() > MAX_STEAL_PERCENT ? " (too much to count)" : "",
+                total.syncP50Ms(),
                 total.syncP999Ms(),
                 total.syncMaxMs(),
-                report.sendDelay().p999Ms(),
                 report.timeSeries().stream()
                         .sorted(Comparator.comparingDouble(LoadReport.Second::maxMs)
                                 .reversed())

@@ -11,10 +11,10 @@ import com.nivaro.velocity.testkit.os.ThreadUsage;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Samples the CPU time, memory and disk use of a local cluster's processes and of this one. */
@@ -26,16 +26,48 @@ final class ResourceMonitor {
     private static final String WAL_DIRECTORY_NAME = "wal";
 
     private record Usage(
+            long pid,
             long cpuNanos,
             long residentBytes,
             long walBytes,
             long stateBytes,
             long writtenBytes,
-            ThreadUsage threads) {}
+            ThreadUsage threads) {
+        /** Returns the counters from which {@code later} has grown: these, or zeros if the node was restarted. */
+        Usage getBaseOf(Usage later) {
+            return pid == later.pid ? this : new Usage(later.pid, 0, 0, 0, 0, 0, new ThreadUsage(Map.of()));
+        }
+    }
 
-    private record Sample(long timeNanos, List<Usage> nodes, long generatorCpuNanos, long labCpuNanos) {
-        long getNodeCpuNanos() {
-            return nodes.stream().mapToLong(Usage::cpuNanos).sum();
+    private record Sample(long timeNanos, List<Usage> nodes, long generatorCpuNanos, long labCpuNanos) {}
+
+    /**
+     * The whole measurement.
+     *
+     * @param cpuMicros of all nodes together, per offered authorization
+     * @param writtenBytes per event and replica
+     * @param residentMebibytes of each node at the end
+     */
+    record Summary(
+            double cpuMicros,
+            Map<String, Double> cpuMicrosByThread,
+            double nodeCores,
+            double generatorCores,
+            double delayLineCores,
+            double writtenBytes,
+            List<Long> residentMebibytes) {
+        String formatLines() {
+            return String.format(
+                    Locale.ROOT,
+                    "CPU us       %.2f (%s)%nCores        nodes %.2f, generator %.2f, delay line %.2f%n"
+                            + "Written      %.1f B per event and replica%nResident     %s MiB%n",
+                    cpuMicros,
+                    formatShares(cpuMicrosByThread, "%s %.2f"),
+                    nodeCores,
+                    generatorCores,
+                    delayLineCores,
+                    writtenBytes,
+                    residentMebibytes.stream().map(String::valueOf).collect(Collectors.joining(", ")));
         }
     }
 
@@ -61,11 +93,9 @@ final class ResourceMonitor {
         }
     }
 
-    /** Returns the CPU time of all nodes together, per offered authorization. */
-    double getMicrosPerAuthorization() {
-        Sample first = samples.getFirst();
-        Sample last = samples.getLast();
-        return convertToMicrosPerAuthorization(getCores(last.getNodeCpuNanos() - first.getNodeCpuNanos(), first, last));
+    /** A node that is stopped loses what it has used since the last sample, so take one just before. */
+    void recordSample() {
+        samples.add(takeSample());
     }
 
     String formatSamples() {
@@ -78,7 +108,13 @@ final class ResourceMonitor {
             for (int nodeIndex = 0; nodeIndex < sample.nodes().size(); nodeIndex++) {
                 Usage usage = sample.nodes().get(nodeIndex);
                 double cores = getCores(
-                        usage.cpuNanos() - previous.nodes().get(nodeIndex).cpuNanos(), previous, sample);
+                        usage.cpuNanos()
+                                - previous.nodes()
+                                        .get(nodeIndex)
+                                        .getBaseOf(usage)
+                                        .cpuNanos(),
+                        previous,
+                        sample);
                 table.addRow(
                         Math.round((sample.timeNanos() - first.timeNanos()) / 1e9),
                         nodeIndex + 1,
@@ -92,37 +128,37 @@ final class ResourceMonitor {
         return table.formatTable();
     }
 
-    /** Describes the whole measurement. */
-    String formatSummary() {
+    Summary summarizeSamples() {
         Sample first = samples.getFirst();
         Sample last = samples.getLast();
         double eventCount = rate * (double) (last.timeNanos() - first.timeNanos()) / 1e9;
-        Map<String, Double> microsByGroup = new HashMap<>();
+        Map<String, Double> microsByGroup = new TreeMap<>();
+        long nodeCpuNanos = 0;
         long writtenBytes = 0;
-        for (int nodeIndex = 0; nodeIndex < last.nodes().size(); nodeIndex++) {
-            Usage start = first.nodes().get(nodeIndex);
-            Usage end = last.nodes().get(nodeIndex);
-            writtenBytes += end.writtenBytes() - start.writtenBytes();
-            end.threads()
-                    .getCpuNanosSince(start.threads())
-                    .forEach((group, cpuNanos) -> microsByGroup.merge(group, cpuNanos / 1e3 / eventCount, Double::sum));
+        for (int index = 1; index < samples.size(); index++) {
+            for (int nodeIndex = 0; nodeIndex < last.nodes().size(); nodeIndex++) {
+                Usage end = samples.get(index).nodes().get(nodeIndex);
+                Usage start = samples.get(index - 1).nodes().get(nodeIndex).getBaseOf(end);
+                nodeCpuNanos += Math.max(0, end.cpuNanos() - start.cpuNanos());
+                writtenBytes += Math.max(0, end.writtenBytes() - start.writtenBytes());
+                end.threads()
+                        .getCpuNanosSince(start.threads())
+                        .forEach((group, cpuNanos) ->
+                                microsByGroup.merge(group, cpuNanos / 1e3 / eventCount, Double::sum));
+            }
         }
         long replicaCount = ClusterLayout.ZONE_COUNT
                 * last.nodes().stream().filter(node -> node.residentBytes() > 0).count()
                 / last.nodes().size();
-        return String.format(
-                Locale.ROOT,
-                "CPU us       %.2f (%s)%nCores        nodes %.2f, generator %.2f, delay line %.2f%n"
-                        + "Written      %.1f B per event and replica%nResident     %s MiB%n",
-                getMicrosPerAuthorization(),
-                formatShares(microsByGroup, "%s %.2f"),
-                getCores(last.getNodeCpuNanos() - first.getNodeCpuNanos(), first, last),
+        double nodeCores = getCores(nodeCpuNanos, first, last);
+        return new Summary(
+                convertToMicrosPerAuthorization(nodeCores),
+                microsByGroup,
+                nodeCores,
                 getCores(last.generatorCpuNanos() - first.generatorCpuNanos(), first, last),
                 getCores(last.labCpuNanos() - first.labCpuNanos(), first, last),
                 (double) writtenBytes / eventCount / (double) replicaCount,
-                last.nodes().stream()
-                        .map(node -> Long.toString(node.residentBytes() >> 20))
-                        .collect(Collectors.joining(", ")));
+                last.nodes().stream().map(node -> node.residentBytes() >> 20).toList());
     }
 
     /** Lists the parts of a total, largest first. {@code format} takes a name and a value. */
@@ -152,6 +188,7 @@ final class ResourceMonitor {
         long walBytes = Directories.getTreeBytes(dataDirectory.resolve(WAL_DIRECTORY_NAME));
         long stateBytes = Math.max(0, Directories.getTreeBytes(dataDirectory) - walBytes);
         return new Usage(
+                process.pid(),
                 cpuNanos,
                 process.getResidentBytes(),
                 walBytes,

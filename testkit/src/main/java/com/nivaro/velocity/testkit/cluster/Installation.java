@@ -65,7 +65,7 @@ public record Installation(Path homeDirectory, String classPath, String nodeMain
         return command;
     }
 
-    List<String> createNodeCommand(Path configFile, boolean hasOwnCpus) {
+    List<String> createNodeCommand(Path configFile, boolean hasOwnCpus, List<String> agentOptions) {
         List<String> jvmOptions = new ArrayList<>(List.of("@" + homeDirectory.resolve("config/node-jvm.options")));
         if (!hasOwnCpus) {
             // Nodes that share a machine start faster, and leave it more memory, with a heap that grows on demand.
@@ -75,6 +75,7 @@ public record Installation(Path homeDirectory, String classPath, String nodeMain
                 .filter(option -> !option.isEmpty())
                 .forEach(jvmOptions::add);
         jvmOptions.addAll(new ClockControl(configFile).prepareJvmOptions());
+        jvmOptions.addAll(agentOptions);
         List<String> command = Programs.createJavaCommand(jvmOptions, classPath, nodeMainClass);
         command.addAll(List.of("server", "--config", configFile.toString()));
         return command;

@@ -3,6 +3,7 @@ package com.nivaro.velocity.testkit.cluster;
 import com.nivaro.velocity.client.VelocityClientBuilder;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.testkit.disk.DiskControl;
 import com.nivaro.velocity.testkit.os.CpuSet;
 import com.nivaro.velocity.testkit.os.DetachedProcess;
 import com.nivaro.velocity.testkit.os.Polling;
@@ -40,7 +41,9 @@ final class NodeLauncher {
             command.addAll(state.lab().getNodeCommandPrefix(node.zone()));
         }
         command.addAll(installation.createNodeCommand(
-                node.getConfigFile(), state.plan().cpusPerNode() > 0));
+                node.getConfigFile(),
+                state.plan().cpusPerNode() > 0,
+                new DiskControl(files.directory()).getJvmOptions(nodeId)));
         logOffsetsByNodeId.put(nodeId, node.getLogFile().toFile().length());
         files.writeState(state.withPid(nodeId, DetachedProcess.startProcess(command, node.getLogFile())));
     }

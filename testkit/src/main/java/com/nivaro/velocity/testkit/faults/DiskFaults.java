@@ -1,5 +1,6 @@
 package com.nivaro.velocity.testkit.faults;
 
+import com.nivaro.velocity.testkit.disk.DiskControl;
 import com.nivaro.velocity.testkit.os.Directories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,7 +16,7 @@ import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 
-/** Replaces one node's data directory, or damages its checkpoints. */
+/** Replaces one node's data directory, damages its checkpoints, or slows disks down. */
 final class DiskFaults {
     static final String SCRUB_INTERVAL_KEY = "scrub_interval";
     static final String SCRUB_INTERVAL = "10s";
@@ -36,6 +37,16 @@ final class DiskFaults {
         String marker = target.deleteMarkerAtRandom();
         target.supervisor().startNode(target.getNodeId());
         return Injection.createHit("data directory deleted" + marker);
+    }
+
+    /** See {@link DiskControl#delayDisks}. It misses if a node has written nothing through the calls that the agent delays. */
+    static Injection delayDisks(FaultTarget target, List<Integer> nodeIds, Duration delay, Duration duration)
+            throws IOException {
+        long delayedCount = new DiskControl(target.getCluster().getDirectory()).delayDisks(nodeIds, delay, duration);
+        return delayedCount == 0
+                ? Injection.createMiss("a node made no call that the agent delays")
+                : Injection.createHit("writes of nodes %s delayed by %s ms for %s ms"
+                        .formatted(nodeIds, delay.toMillis(), duration.toMillis()));
     }
 
     /** Returns a copy of the running node's data directory. */

@@ -25,18 +25,20 @@ final class NetworkFaults {
 
     /** Drops what the zone sends to, or receives from, one or both of the other zones. */
     static Injection cutOneWay(FaultTarget target) {
-        List<String> ownZone = List.of(target.node().zone());
-        List<String> otherZones = LabTopology.getOtherZones(ownZone.getFirst());
+        List<String> otherZones = LabTopology.getOtherZones(target.node().zone());
         List<String> peerZones = target.random().nextBoolean() ? otherZones : List.of(target.chooseElement(otherZones));
         boolean isOutgoing = target.random().nextBoolean();
-        List<String> sources = isOutgoing ? ownZone : peerZones;
-        List<String> destinations = isOutgoing ? peerZones : ownZone;
-        CutScope scope = chooseScope(target);
+        return cutOneWay(target, peerZones, isOutgoing, chooseScope(target));
+    }
+
+    static Injection cutOneWay(FaultTarget target, List<String> peerZones, boolean isOutgoing, CutScope scope) {
+        String zone = target.node().zone();
+        String peers = String.join("+", peerZones);
         return applyAndHeal(
                 target,
-                "%s to %s%s".formatted(String.join("+", sources), String.join("+", destinations), describeScope(scope)),
-                lab -> sources.forEach(
-                        source -> destinations.forEach(destination -> lab.cutOneWay(source, destination, scope))));
+                "%s to %s%s".formatted(isOutgoing ? zone : peers, isOutgoing ? peers : zone, describeScope(scope)),
+                lab -> lab.cutLinks(
+                        zone, isOutgoing ? List.of() : peerZones, isOutgoing ? peerZones : List.of(), scope));
     }
 
     static Injection cutLink(FaultTarget target) {
@@ -50,10 +52,14 @@ final class NetworkFaults {
     }
 
     static Injection delayReplication(FaultTarget target) {
+        return delayReplication(target, REPLICATION_DELAY);
+    }
+
+    static Injection delayReplication(FaultTarget target, Duration delay) {
         String zone = target.node().zone();
-        return applyAndHeal(target, "zone %s 2 s behind, then".formatted(zone), lab -> {
-            lab.setReplicationDelay(zone, REPLICATION_DELAY);
-            target.supervisor().superviseFor(REPLICATION_DELAY);
+        return applyAndHeal(target, "zone %s %s ms behind, then".formatted(zone, delay.toMillis()), lab -> {
+            lab.setReplicationDelay(zone, delay);
+            target.supervisor().superviseFor(delay);
         });
     }
 

@@ -38,10 +38,17 @@ final class ServiceLimits {
     /** Waits for an interval in which at most 1% of the requests are late, or stalled if the nodes share their CPUs. */
     static void waitUntilLatencyRecovers(
             LoadInterval effect, Supplier<LoadInterval> nextInterval, Duration timeout, boolean areNodesPinned) {
-        Predicate<LoadInterval> isDegraded =
-                interval -> (areNodesPinned ? interval.lateCount() : interval.stalledCount())
-                        > ZoneMetrics.MAX_INTERVAL_LATE_SHARE * (double) interval.requestCount();
-        waitWhile(isDegraded, "requests are still late", effect, nextInterval, timeout);
+        waitWhile(
+                interval -> isDegraded(interval, areNodesPinned),
+                "requests are still late",
+                effect,
+                nextInterval,
+                timeout);
+    }
+
+    static boolean isDegraded(LoadInterval interval, boolean areNodesPinned) {
+        return (areNodesPinned ? interval.lateCount() : interval.stalledCount())
+                > ZoneMetrics.MAX_INTERVAL_LATE_SHARE * (double) interval.requestCount();
     }
 
     private static void waitWhile(

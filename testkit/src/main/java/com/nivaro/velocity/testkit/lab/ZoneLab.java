@@ -30,6 +30,14 @@ public record ZoneLab(int id, long pid, String logFile, long roundTripMicros, bo
         NODES_AND_CLIENTS
     }
 
+    /** A code point of differentiated services that is reserved for local use. */
+    private static final int CUT_MARK = 3;
+
+    private static final String CUT_CHAINS = """
+            add table ip lab
+            add chain ip lab incoming { type filter hook prerouting priority 0; }
+            add chain ip lab outgoing { type filter hook postrouting priority 0; }
+            """;
     private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
     private static final Pattern READY_LINE = Pattern.compile(LabSupervisor.READY_PREFIX + "([0-9]+) (true|false)");
     private static final List<String> SUPERVISOR_JVM_OPTIONS = List.of(
@@ -110,27 +118,39 @@ public record ZoneLab(int id, long pid, String logFile, long roundTripMicros, bo
 
     /** Drops the packets from {@code sourceZone} to {@code destinationZone}, but not those in the other direction. */
     public void cutOneWay(String sourceZone, String destinationZone, CutScope scope) {
-        if (sourceZone.equals(destinationZone)) {
-            throw new IllegalArgumentException("a cut needs two zones, but both are '%s'".formatted(sourceZone));
-        }
-        String sources = formatAddresses(sourceZone, scope);
-        String destinations = formatAddresses(destinationZone, scope);
-        getZoneNamespace(destinationZone).runNftCommands("""
-                add table ip lab
-                add chain ip lab cuts { type filter hook prerouting priority 0; }
-                add rule ip lab cuts ip saddr { %s } ip daddr { %s } drop
-                """.formatted(sources, destinations));
+        cutLinks(destinationZone, List.of(sourceZone), List.of(), scope);
     }
 
     /** Cuts the link between two zones in both directions. Both still reach the third zone. */
     public void cutLink(String firstZone, String secondZone, CutScope scope) {
-        cutOneWay(firstZone, secondZone, scope);
-        cutOneWay(secondZone, firstZone, scope);
+        cutLinks(firstZone, List.of(secondZone), List.of(secondZone), scope);
     }
 
     /** Cuts {@code zone} off from both other zones, in both directions. */
     public void isolateZone(String zone, CutScope scope) {
-        LabTopology.getOtherZones(zone).forEach(otherZone -> cutLink(zone, otherZone, scope));
+        cutLinks(zone, LabTopology.getOtherZones(zone), LabTopology.getOtherZones(zone), scope);
+    }
+
+    /**
+     * Drops what {@code zone} receives from {@code sourceZones} and sends to {@code destinationZones}, from one instant on.
+     * That needs a single transaction in the namespace of {@code zone}. A packet that it dropped on the way out would fail
+     * the sender's write, so it only marks those packets, and their destinations drop them.
+     */
+    public void cutLinks(String zone, List<String> sourceZones, List<String> destinationZones, CutScope scope) {
+        if (sourceZones.contains(zone) || destinationZones.contains(zone)) {
+            throw new IllegalArgumentException("a cut needs two zones, but both are '%s'".formatted(zone));
+        }
+        StringBuilder commands = new StringBuilder(CUT_CHAINS);
+        for (String source : sourceZones) {
+            commands.append("add rule ip lab incoming %s drop\n".formatted(formatMatch(source, zone, scope)));
+        }
+        for (String destination : destinationZones) {
+            getZoneNamespace(destination)
+                    .runNftCommands(CUT_CHAINS + "add rule ip lab incoming ip dscp %s drop\n".formatted(CUT_MARK));
+            commands.append("add rule ip lab outgoing %s ip dscp set %s\n"
+                    .formatted(formatMatch(zone, destination, scope), CUT_MARK));
+        }
+        getZoneNamespace(zone).runNftCommands(commands.toString());
     }
 
     /** Delays what other zones' nodes send to the nodes of {@code zone}. Replaces any earlier extra delay. */
@@ -144,6 +164,11 @@ public record ZoneLab(int id, long pid, String logFile, long roundTripMicros, bo
     public void healNetwork() {
         ZONES.forEach(zone -> getZoneNamespace(zone).runNftCommands("flush ruleset\n"));
         setReplicationDelay(ZONES.getFirst(), Duration.ZERO);
+    }
+
+    private String formatMatch(String sourceZone, String destinationZone, CutScope scope) {
+        return "ip saddr { %s } ip daddr { %s }"
+                .formatted(formatAddresses(sourceZone, scope), formatAddresses(destinationZone, scope));
     }
 
     private String formatAddresses(String zone, CutScope scope) {

@@ -137,6 +137,19 @@ public final class LoadRun implements AutoCloseable {
         context.clock().sleepUntil(context.workload().getMeasurementStartNanos());
     }
 
+    /** Waits until the next tick of the measurement begins, and returns its number. */
+    public int awaitNextTick() throws InterruptedException {
+        long startNanos = context.workload().getMeasurementStartNanos();
+        long tick = Math.ceilDiv(context.clock().getNanos() - startNanos, ZoneMetrics.TICK_NANOS);
+        context.clock().sleepUntil(startNanos + tick * ZoneMetrics.TICK_NANOS);
+        return Math.toIntExact(tick);
+    }
+
+    /** Returns the measurements of each sender. They lack the requests that are pending. */
+    public List<ZoneMetrics> getMetrics() {
+        return dispatcher.metricsBySender();
+    }
+
     /** Returns what clients observed since the previous call, and starts the next interval. */
     public LoadInterval finishInterval() {
         long lateCount = 0;

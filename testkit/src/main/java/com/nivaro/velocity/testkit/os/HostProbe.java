@@ -31,7 +31,7 @@ public final class HostProbe implements AutoCloseable {
     public record Mark(int syncCount, long stealTicks, long totalTicks) {}
 
     /** The syncs that ended between two marks, and the steal time between them. */
-    public record Interval(double stealPercent, double syncP999Ms, double syncMaxMs) {}
+    public record Interval(double stealPercent, double syncP50Ms, double syncP999Ms, double syncMaxMs) {}
 
     private final List<Long> syncNanos = new ArrayList<>();
     private final CompletableFuture<Void> syncs;
@@ -65,6 +65,7 @@ public final class HostProbe implements AutoCloseable {
                 100.0
                         * (double) (end.stealTicks() - start.stealTicks())
                         / (double) Math.max(1, end.totalTicks() - start.totalTicks()),
+                getQuantileMillis(sorted, 0.5),
                 getQuantileMillis(sorted, 0.999),
                 getQuantileMillis(sorted, 1));
     }

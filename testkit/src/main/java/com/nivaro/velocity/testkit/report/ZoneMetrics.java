@@ -8,9 +8,10 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 
 /**
- * The measurements of one sender's clients, which are in one zone. A request belongs to the second in which it was due.
+ * The measurements of one sender's clients, which are in one zone. A request belongs to the tick in which it was due.
  * Thread-safe.
  */
 public final class ZoneMetrics {
@@ -19,16 +20,21 @@ public final class ZoneMetrics {
 
     static final long MAX_SEND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** Ticks divide the time from the start of the measurement on, finely enough to separate consecutive faults. */
+    public static final int TICKS_PER_SECOND = 10;
+
+    public static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1) / TICKS_PER_SECOND;
 
     private final long measurementStartNanos;
     private final long surgeEndNanos;
     private final long failureLatencyNanos;
-    private final int unmeasuredSecondCount;
+    private final int unmeasuredTickCount;
     private final Map<Series, SeriesRecorder> recorders = new EnumMap<>(Series.class);
     private final Map<ErrorCode, LongAdder> measuredErrorCounts = new EnumMap<>(ErrorCode.class);
-    private final AtomicLongArray authorizationCountBySecond;
-    private final AtomicLongArray lateCountBySecond;
+    private final AtomicLongArray authorizationCountByTick;
+    private final AtomicLongArray lateCountByTick;
+    private final AtomicLongArray otherLateCountByTick;
+    private final AtomicLongArray errorCountByTick;
     private final LongAdder measuredFailedAuthorizationCount = new LongAdder();
     private final LongAdder surgeAnswerCount = new LongAdder();
     private final LongAdder errorCount = new LongAdder();
@@ -52,17 +58,19 @@ public final class ZoneMetrics {
         for (ErrorCode code : ErrorCode.values()) {
             measuredErrorCounts.put(code, new LongAdder());
         }
-        unmeasuredSecondCount = (int) Math.ceilDiv(measurementStartNanos, SECOND_NANOS);
-        int secondCount = getSecondIndex(workload.getEndNanos() - 1) + 1;
-        authorizationCountBySecond = new AtomicLongArray(secondCount);
-        lateCountBySecond = new AtomicLongArray(secondCount);
+        unmeasuredTickCount = (int) Math.ceilDiv(measurementStartNanos, TICK_NANOS);
+        int tickCount = getTickIndex(workload.getEndNanos() - 1) + 1;
+        authorizationCountByTick = new AtomicLongArray(tickCount);
+        lateCountByTick = new AtomicLongArray(tickCount);
+        otherLateCountByTick = new AtomicLongArray(tickCount);
+        errorCountByTick = new AtomicLongArray(tickCount);
     }
 
     public void recordSend(Series series, long intendedNanos, long sentNanos) {
 
         getRecorder(Series.SEND_DELAY).recordValue(intendedNanos, sentNanos - intendedNanos);
         if (series.isAuthorization()) {
-            authorizationCountBySecond.incrementAndGet(getSecondIndex(intendedNanos));
+            authorizationCountByTick.incrementAndGet(getTickIndex(intendedNanos));
         }
     }
 
@@ -76,8 +84,9 @@ public final class ZoneMetrics {
     /** Ends a request. Everything that its callback wrote before is visible once {@link #getPendingCount} is 0. */
     public void recordAnswer(Series series, long intendedNanos, long receivedNanos) {
         SeriesRecorder recorder = getRecorder(series);
-        if (recorder.isLate(receivedNanos - intendedNanos) && series.isAuthorization()) {
-            lateCountBySecond.incrementAndGet(getSecondIndex(intendedNanos));
+        if (recorder.isLate(receivedNanos - intendedNanos)) {
+            (series.isAuthorization() ? lateCountByTick : otherLateCountByTick)
+                    .incrementAndGet(getTickIndex(intendedNanos));
         }
         recorder.recordValue(intendedNanos, receivedNanos - intendedNanos);
     }
@@ -85,6 +94,7 @@ public final class ZoneMetrics {
     /** Ends a request that failed. It counts as at least a timeout, so a fast refusal improves no percentile. */
     public void recordError(Series series, ErrorCode code, long intendedNanos, long receivedNanos) {
         errorCount.increment();
+        errorCountByTick.incrementAndGet(getTickIndex(intendedNanos));
         if (intendedNanos >= measurementStartNanos) {
             getMeasuredErrorCount(code).increment();
             measuredFailedAuthorizationCount.add(series.isAuthorization() ? 1 : 0);
@@ -121,19 +131,35 @@ public final class ZoneMetrics {
 
     /** Returns the authorizations that were due in {@code second}, which is negative before the measurement. */
     public long getAuthorizationCount(int second) {
-        return getAtSecond(authorizationCountBySecond, second);
+        return getAtSecond(authorizationCountByTick, second);
     }
 
     public long getLateCount(int second) {
-        return getAtSecond(lateCountBySecond, second);
+        return getAtSecond(lateCountByTick, second);
+    }
+
+    /** Counts the requests that were due from {@code startTick} until before {@code endTick}. */
+    DueCounts countRequests(int startTick, int endTick) {
+        return new DueCounts(
+                sumTicks(authorizationCountByTick, startTick, endTick),
+                sumTicks(lateCountByTick, startTick, endTick),
+                sumTicks(otherLateCountByTick, startTick, endTick),
+                sumTicks(errorCountByTick, startTick, endTick));
     }
 
     private long getAtSecond(AtomicLongArray counts, int second) {
-        int index = second + unmeasuredSecondCount;
-        return index < counts.length() ? counts.get(index) : 0;
+        return sumTicks(counts, second * TICKS_PER_SECOND, (second + 1) * TICKS_PER_SECOND);
     }
 
-    private int getSecondIndex(long intendedNanos) {
-        return (int) ((intendedNanos - measurementStartNanos + unmeasuredSecondCount * SECOND_NANOS) / SECOND_NANOS);
+    private long sumTicks(AtomicLongArray counts, int startTick, int endTick) {
+        return IntStream.range(
+                        Math.max(0, startTick + unmeasuredTickCount),
+                        Math.min(counts.length(), endTick + unmeasuredTickCount))
+                .mapToLong(counts::get)
+                .sum();
+    }
+
+    private int getTickIndex(long intendedNanos) {
+        return (int) ((intendedNanos - measurementStartNanos + unmeasuredTickCount * TICK_NANOS) / TICK_NANOS);
     }
 }

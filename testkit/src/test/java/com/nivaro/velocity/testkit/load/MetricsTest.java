@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.testkit.report.DueCounts;
 import com.nivaro.velocity.testkit.report.GapTracker;
 import com.nivaro.velocity.testkit.report.LoadReport.Latency;
+import com.nivaro.velocity.testkit.report.Series;
 import com.nivaro.velocity.testkit.report.SeriesRecorder;
 import com.nivaro.velocity.testkit.report.SurgeReport;
 import com.nivaro.velocity.testkit.report.ZoneMetrics;
@@ -88,6 +90,18 @@ class MetricsTest {
         }
         assertThat(ReportBuilder.findWorstIntervalLateShare(List.of(metrics), 30))
                 .isEqualTo(0.2);
+    }
+
+    @Test
+    void attributesLateRequestsToTheTickInWhichTheyWereDue() {
+        for (int tick = 0; tick < 30; tick++) {
+            recordAuthorization(
+                    START_NANOS + tick * ZoneMetrics.TICK_NANOS, tick == 9 || tick == 10 ? 5 * SECOND : MILLISECOND);
+        }
+        metrics.recordError(Series.REFUND, ErrorCode.NO_QUORUM, START_NANOS + SECOND, START_NANOS + 3 * SECOND);
+        assertThat(DueCounts.countRequests(List.of(metrics), 0, 10)).isEqualTo(new DueCounts(10, 1, 0, 0));
+        assertThat(DueCounts.countRequests(List.of(metrics), 10, 30)).isEqualTo(new DueCounts(20, 1, 1, 1));
+        assertThat(DueCounts.findWorstSecondLateShare(List.of(metrics), 0, 30)).isEqualTo(0.2);
     }
 
     @Test

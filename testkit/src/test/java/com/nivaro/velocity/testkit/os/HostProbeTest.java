@@ -18,7 +18,7 @@ class HostProbeTest {
 
             assertThat(interval.syncMaxMs()).isPositive().isEqualTo(interval.syncP999Ms());
             assertThat(probe.summarizeInterval(new HostProbe.Mark(0, 10, 1000), new HostProbe.Mark(0, 15, 1200)))
-                    .isEqualTo(new HostProbe.Interval(2.5, Double.NaN, Double.NaN));
+                    .isEqualTo(new HostProbe.Interval(2.5, Double.NaN, Double.NaN, Double.NaN));
         }
         assertThat(directory).isEmptyDirectory();
     }
