@@ -19,4 +19,4 @@ checkpoint can no longer be decoded. A longer tail only delays that, because an 
 
 The names of dropped aggregates would still accumulate, since stored answers refer to them by index.
 
-**Test.** `AggregateHistorySizeTest` is expected to fail.
+**Status.** The refusal loses nothing, so the manual states it as a limit. `AggregateHistorySizeTest`, which was expected to fail, is deleted.

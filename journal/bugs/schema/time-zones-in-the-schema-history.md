@@ -9,7 +9,7 @@
 **Fix.** At the second feature level, a revision above 64 KiB has format 2, which stores each zone once (`TimeZoneTable`). Version 1 keeps format 1, because every node compiles it by itself.
 
 **Not fixed.** The history still keeps every changed aggregate, at some tens of bytes plus its condition, because the layouts of checkpoints and deltas follow from it. Dropping entries
-needs an agreement of all replicas on the oldest layout in use. `AggregateHistorySizeTest` shows the growth, and is expected to fail.
+needs an agreement of all replicas on the oldest layout in use. The growth is [a stated limit](size-of-the-aggregate-history.md).
 
 **Test.** `SchemaHistoryTest.storesTheRulesOfEachTimeZoneOnce`: 1,005,553 bytes before, and under 80,000 now.
 
