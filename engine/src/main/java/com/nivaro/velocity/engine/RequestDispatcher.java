@@ -6,19 +6,22 @@ import com.nivaro.velocity.engine.request.Request;
 import com.nivaro.velocity.engine.request.RequestMeter;
 import com.nivaro.velocity.engine.request.RequestMeters;
 import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.PauseDetector;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.RequestHeader;
+import com.nivaro.velocity.protocol.upgrade.Feature;
 
-/** Reads the envelope of a client's request, and passes the request to the part of its replica that answers it. */
+/** Starts the timeout of a client's request, and passes the request to the handler of its kind. */
 final class RequestDispatcher {
     private final ShardContext context;
     private final ReplicaSet replicas;
     private final InputClock inputClock;
     private final RequestMeters meters;
-    private final StatusReporter statusReporter;
+    private final ControlRequests controlRequests;
 
     RequestDispatcher(
             ShardContext context,
@@ -30,18 +33,18 @@ final class RequestDispatcher {
         this.replicas = replicas;
         this.inputClock = inputClock;
         this.meters = meters;
-        this.statusReporter = statusReporter;
+        controlRequests = new ControlRequests(replicas, statusReporter);
     }
 
-    void receiveRequest(ClientSession session, ByteReader frame) {
-        FrameType type = FrameType.read(frame);
-        long requestId = frame.readVarLong();
-        int partition = frame.readVarInt();
+    void receiveRequest(ClientSession session, RequestHeader header, ByteReader body) {
+        FrameType type = header.getType();
+        long requestId = header.getRequestId();
+        int partition = header.getPartition();
         long arrivalNanos = inputClock.readNanos();
         long delayNanos = type.isForwardable()
                 ? Math.max(inputClock.getMaxDelayNanos(), session.getMaxDelayNanos(arrivalNanos))
                 : 0;
-        long deadlineNanos = Request.readDeadlineNanos(frame, arrivalNanos - delayNanos);
+        long deadlineNanos = arrivalNanos - delayNanos + header.getTimeoutNanos();
         RequestMeter.Sample sample = meters.countRequest(type, arrivalNanos);
         Request request = new Request(session, requestId, arrivalNanos - delayNanos, deadlineNanos, sample);
         if (deadlineNanos < arrivalNanos) {
@@ -49,39 +52,29 @@ final class RequestDispatcher {
             return;
         }
         try {
+            Feature feature = type.getFeature();
+            if (feature != null && !context.host().getFeatureGate().isActive(feature)) {
+                throw new VelocityException(
+                        ErrorCode.NO_QUORUM,
+                        "%s needs feature level=%s; finalize the upgrade".formatted(type, feature.getLevel()));
+            }
             if (type == FrameType.ACCEPT_DATA_LOSS) {
                 context.host().requireNoUnlistedPeer();
             }
             if (partition == ClusterLayout.METADATA_PARTITION) {
-                context.host().receiveMetadataRequest(session, type, requestId, request.deadlineNanos(), frame);
+                context.host().receiveMetadataRequest(session, type, requestId, request.deadlineNanos(), body);
                 return;
             }
 
-            switch (type) {
-                case APPEND, BIND, DECIDE, CHECKED_DECIDE, FENCE_DECISIONS, ACCEPT_RESTORE, MARK_HISTORY ->
-                    replicas.getReplica(partition).getWrites().receiveWrite(type, request, frame, arrivalNanos);
-                case READ_AGGREGATES,
-                        READ_EVENT,
-                        READ_STATE,
-                        READ_BINDING,
-                        READ_OUTCOME,
-                        READ_OUTCOME_FEED,
-                        READ_SCHEMA_PROGRESS ->
-                    replicas.getReplica(partition).getReads().receiveRead(type, request, frame, arrivalNanos);
-                case PING -> request.answerEmpty();
-                case STATUS -> request.answer(statusReporter.getStatus()::write);
-                case CHECKPOINT ->
-                    replicas.getReplica(partition).getReplicaState().requestCheckpoint(request);
-                case BACKUP_STEP ->
-                    replicas.getReplica(partition).getReplicaState().receiveBackupStep(request, frame, arrivalNanos);
-                case ACCEPT_DATA_LOSS -> {
-                    replicas.getReplica(partition).getRaft().acceptDataLoss();
-                    request.answerEmpty();
-                }
-                case METADATA_COMMAND, READ_METADATA ->
+            switch (type.getKind()) {
+                case FORWARDED_WRITE, OWNER_WRITE ->
+                    replicas.getReplica(partition).getWrites().receiveWrite(type, request, body, arrivalNanos);
+                case READ -> replicas.getReplica(partition).getReads().receiveRead(type, request, body, arrivalNanos);
+                case CONTROL -> controlRequests.receiveRequest(type, partition, request, body, arrivalNanos);
+                case METADATA ->
                     throw new MalformedDataException(
                             "%s needs partition=%s".formatted(type, ClusterLayout.METADATA_PARTITION));
-                case HELLO, WELCOME, OWNER_CHANGED, LAYOUT_CHANGED, SCHEMA_CHANGED, CLOCK, RESPONSE ->
+                case NOT_A_REQUEST ->
                     throw new MalformedDataException("frame type %s is not a request".formatted(type));
             }
         } catch (VelocityException exception) {

@@ -23,6 +23,7 @@ import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
+import com.nivaro.velocity.protocol.frame.RequestHeader;
 import com.nivaro.velocity.raft.quorum.Membership;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -74,13 +75,9 @@ public final class Shard implements AutoCloseable {
         nextMeasurementNanos = nowNanos;
     }
 
-    /**
-     * Handles one client frame, without its length prefix, and keeps no reference to it.
-     *
-     * @throws MalformedDataException if the frame is not a request; the host closes the connection
-     */
-    public void receiveRequest(ClientSession session, ByteReader frame) {
-        requestDispatcher.receiveRequest(session, frame);
+    /** Handles one request of a client, and keeps no reference to {@code header} or {@code body}. */
+    public void receiveRequest(ClientSession session, RequestHeader header, ByteReader body) {
+        requestDispatcher.receiveRequest(session, header, body);
     }
 
     /** Returns for how long input that is read at {@code nowNanos} may have waited because the shard was paused. */

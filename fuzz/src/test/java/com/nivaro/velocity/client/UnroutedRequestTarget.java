@@ -34,7 +34,7 @@ public final class UnroutedRequestTarget implements FuzzTarget {
 
     @Override
     public void runInput(byte[] input) {
-        UnroutedRequest.isUnrouted(new ByteReader(input));
+
         for (FrameType type : FrameType.values()) {
             UnroutedRequest hashed;
             try {

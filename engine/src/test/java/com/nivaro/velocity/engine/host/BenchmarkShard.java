@@ -10,6 +10,7 @@ import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.RequestHeader;
 import com.nivaro.velocity.protocol.upgrade.FeatureGate;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.raft.FoundingReplicas;
@@ -48,6 +49,7 @@ final class BenchmarkShard implements ShardHost, ClientSession, PartitionStorage
     String resourceShortage;
 
     private final ArrayDeque<Runnable> completions = new ArrayDeque<>();
+    private final RequestHeader header = new RequestHeader();
     private final ByteReader frame = new ByteReader();
     private long writeSequence;
 
@@ -85,7 +87,7 @@ final class BenchmarkShard implements ShardHost, ClientSession, PartitionStorage
         }
         ByteReader reader = new ByteReader(requests.getArray(), 0, requests.getSize());
         while (reader.hasRemaining()) {
-            shard.receiveRequest(this, reader.readFrame(frame));
+            shard.receiveRequest(this, header.read(reader.readFrame(frame)), frame);
         }
         requests.clear();
         shard.poll();

@@ -1,56 +1,122 @@
 package com.nivaro.velocity.protocol.frame;
 
+import com.nivaro.velocity.protocol.access.Access;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.upgrade.Feature;
 import org.jspecify.annotations.Nullable;
 
-/** The first byte after a frame's length. Bodies are in {@code docs/internals/protocol.md}. */
+/**
+ * The first byte after a frame's length. A request declares here how clients and nodes treat it. Bodies are in {@code
+ * docs/internals/protocol.md}, which also tells how to add a request.
+ */
 public enum FrameType {
     HELLO(1),
     WELCOME(2),
     OWNER_CHANGED(3),
     RESPONSE(4),
-    APPEND(10),
-    BIND(11),
-    DECIDE(12),
-    CHECKED_DECIDE(13),
-    FENCE_DECISIONS(14),
-    READ_AGGREGATES(20),
-    READ_EVENT(21),
-    READ_BINDING(22),
-    READ_OUTCOME(23),
-    READ_OUTCOME_FEED(24),
-    READ_STATE(65),
-    PING(30),
-    STATUS(31),
-    CHECKPOINT(32),
-    ACCEPT_DATA_LOSS(33),
-
-    METADATA_COMMAND(45),
-    READ_METADATA(46),
+    CLOCK(5),
     LAYOUT_CHANGED(47),
-
     SCHEMA_CHANGED(85),
-    READ_SCHEMA_PROGRESS(86),
 
-    BACKUP_STEP(75),
-    MARK_HISTORY(77),
-    ACCEPT_RESTORE(76),
-    CLOCK(5);
+    APPEND(10, Kind.FORWARDED_WRITE, Target.KEY, Effect.CHANGE, Access.APPEND_TO_STREAM),
+    BIND(11, Kind.FORWARDED_WRITE, Target.KEY, Effect.NONE, Access.DECIDE_ON_STREAM),
+    DECIDE(12, Kind.FORWARDED_WRITE, Target.KEY, Effect.CHANGE, Access.DECIDE_ON_STREAM),
+    CHECKED_DECIDE(13, Kind.FORWARDED_WRITE, Target.PARTITION, Effect.CHANGE, Access.ADMINISTER_CLUSTER),
+    FENCE_DECISIONS(14, Kind.OWNER_WRITE, Target.EVERY_PARTITION, Effect.NONE, Access.ADMINISTER_CLUSTER),
+    MARK_HISTORY(77, Kind.OWNER_WRITE, Target.EVERY_PARTITION, Effect.NONE, Access.WRITE_ANY_STREAM),
+    ACCEPT_RESTORE(76, Kind.OWNER_WRITE, Target.EVERY_PARTITION, Effect.CHANGE, Access.ADMINISTER_CLUSTER),
+
+    READ_AGGREGATES(20, Kind.READ, Target.KEY, Effect.NONE, Access.READ_STREAM),
+    READ_EVENT(21, Kind.READ, Target.KEY, Effect.NONE, Access.READ_STREAM),
+    READ_STATE(65, Kind.READ, Target.KEY, Effect.NONE, Access.READ_STREAM),
+    // Idempotency keys are shared by all streams, and a binding tells only that one is in use.
+    READ_BINDING(22, Kind.READ, Target.PARTITION, Effect.NONE, Access.READ_ANY_STREAM_OUTCOME),
+    READ_OUTCOME(23, Kind.READ, Target.PARTITION, Effect.NONE, Access.READ_STREAM_OUTCOME),
+    READ_OUTCOME_FEED(24, Kind.READ, Target.EVERY_PARTITION, Effect.NONE, Access.READ_STREAM),
+    READ_SCHEMA_PROGRESS(86, Kind.READ, Target.EVERY_PARTITION, Effect.NONE, Access.READ_ANY_STREAM),
+
+    PING(30, Kind.CONTROL, Target.PARTITION, Effect.NONE, Access.AUTHENTICATED),
+    STATUS(31, Kind.CONTROL, Target.PARTITION, Effect.NONE, Access.READ_ANY_STREAM),
+    CHECKPOINT(32, Kind.CONTROL, Target.PARTITION, Effect.NONE, Access.ADMINISTER_CLUSTER),
+    ACCEPT_DATA_LOSS(33, Kind.CONTROL, Target.PARTITION, Effect.CHANGE, Access.ADMINISTER_CLUSTER),
+    BACKUP_STEP(75, Kind.CONTROL, Target.PARTITION, Effect.NONE, Access.ADMINISTER_CLUSTER),
+
+    METADATA_COMMAND(45, Kind.METADATA, Target.PARTITION, Effect.CHANGE_UNLESS_DRY_RUN, Access.ADMINISTER_CLUSTER),
+    READ_METADATA(46, Kind.METADATA, Target.PARTITION, Effect.NONE, Access.READ_ANY_STREAM);
+
+    /** Which handler gets a request. One for the metadata partition always goes to {@code MetadataRequests}. */
+    public enum Kind {
+        /** A write that a follower passes to the owner, and then answers itself. Its delay counts against its timeout. */
+        FORWARDED_WRITE,
+        /** A write that only the owner takes. {@code PartitionState.prepareWrite} handles both kinds of write. */
+        OWNER_WRITE,
+        /** Starts with {@link ReadBounds}, and is handled by {@code ReadRequests}. */
+        READ,
+        /** Acts on the receiving shard or replica without a log entry, in {@code ControlRequests}. */
+        CONTROL,
+        /** Exists only for the metadata partition. */
+        METADATA,
+        NOT_A_REQUEST
+    }
+
+    /** How the sender chooses the partition. */
+    public enum Target {
+        /** By a key of a stream. The body depends on the schema, and can be an {@link UnroutedRequest}. */
+        KEY,
+        /** By any other rule. */
+        PARTITION,
+        /** One call sends the request to every partition. */
+        EVERY_PARTITION
+    }
+
+    /** Whether a client reports {@code outcome_unknown} for an attempt that got no answer. */
+    public enum Effect {
+        /** The caller loses nothing by assuming that the request did not run. A binding alone decides nothing. */
+        NONE,
+        CHANGE,
+        /** The body starts with a {@code bool} that is true for a dry run. */
+        CHANGE_UNLESS_DRY_RUN
+    }
 
     private static final @Nullable FrameType[] BY_CODE = new FrameType[256];
 
     static {
         for (FrameType type : values()) {
+            if (BY_CODE[type.code] != null) {
+                throw new IllegalStateException(
+                        "%s and %s both have code=%s".formatted(BY_CODE[type.code], type, type.code));
+            }
             BY_CODE[type.code] = type;
         }
     }
 
     private final int code;
+    private final Kind kind;
+    private final Target target;
+    private final Effect effect;
+    private final Access access;
+    private final @Nullable Feature feature;
 
+    /** Defines a frame that is not a request. A node refuses it as one, and tells only an administrator why. */
     FrameType(int code) {
+        this(code, Kind.NOT_A_REQUEST, Target.PARTITION, Effect.NONE, Access.ADMINISTER_CLUSTER);
+    }
+
+    /** Defines a request. If {@code access} is per stream, its body has the stream's id first, after any read bounds. */
+    FrameType(int code, Kind kind, Target target, Effect effect, Access access) {
+        this(code, kind, target, effect, access, null);
+    }
+
+    /** Defines a request that a node refuses with {@code no_quorum} until {@code feature} is active. */
+    FrameType(int code, Kind kind, Target target, Effect effect, Access access, @Nullable Feature feature) {
         this.code = code;
+        this.kind = kind;
+        this.target = target;
+        this.effect = effect;
+        this.access = access;
+        this.feature = feature;
     }
 
     public static FrameType read(ByteReader reader) {
@@ -67,9 +133,34 @@ public enum FrameType {
         return BY_CODE[reader.readByte()];
     }
 
-    /** Returns whether a follower passes a request of this type to the owner, and then answers it itself. */
+    public Kind getKind() {
+        return kind;
+    }
+
+    public Target getTarget() {
+        return target;
+    }
+
+    public Access getAccess() {
+        return access;
+    }
+
+    /** Returns null if every supported feature level has this type. */
+    public @Nullable Feature getFeature() {
+        return feature;
+    }
+
+    /** Returns whether the request with {@code body} changes anything; see {@link Effect}. */
+    public boolean hasEffect(byte[] body) {
+        return switch (effect) {
+            case NONE -> false;
+            case CHANGE -> true;
+            case CHANGE_UNLESS_DRY_RUN -> body[0] == 0;
+        };
+    }
+
     public boolean isForwardable() {
-        return this == APPEND || this == BIND || isDecision();
+        return kind == Kind.FORWARDED_WRITE;
     }
 
     /** Returns whether this is the second step of a decision. */

@@ -38,11 +38,11 @@ public final class UnroutedRequest {
      * @throws MalformedDataException if the body names anything that {@code schema} lacks, which might be sensitive
      */
     public UnroutedRequest(FrameType type, ByteReader input, SchemaDescriptor schema, ValueReplacer replacer) {
-        if (!canHoldSensitiveValues(type)) {
+        if (type.getTarget() != FrameType.Target.KEY) {
             throw new MalformedDataException("a request of type %s needs a partition".formatted(type));
         }
         body = new ByteWriter(input.getRemaining() + 32);
-        if (!type.isForwardable()) {
+        if (type.getKind() == FrameType.Kind.READ) {
             copyReadBounds(input);
         }
         SchemaDescriptor.Stream requestStream = copyId(input, schema.streams(), "stream");
@@ -57,37 +57,14 @@ public final class UnroutedRequest {
                 body.writeByte(input.readByte());
                 copyKey(input, key);
             }
-            default -> {
-                if (type == FrameType.READ_EVENT) {
-                    copyText(input, body, false);
-                }
+            case READ_EVENT -> {
+                copyText(input, body, false);
                 copyKey(input, stream.keys().get(0));
             }
+            case READ_STATE -> copyKey(input, stream.keys().get(0));
+            default -> throw new IllegalStateException("no rule hashes the values of type=" + type);
         }
         input.requireEnd();
-    }
-
-    public static boolean canHoldSensitiveValues(FrameType type) {
-        return (type.isForwardable() && type != FrameType.CHECKED_DECIDE)
-                || type == FrameType.READ_AGGREGATES
-                || type == FrameType.READ_EVENT
-                || type == FrameType.READ_STATE;
-    }
-
-    /** Returns whether the request in {@code frame}, which is not advanced, is unrouted. Allocates nothing. */
-    public static boolean isUnrouted(ByteReader frame) {
-        byte[] array = frame.getArray();
-        int endOffset = frame.getOffset() + frame.getRemaining();
-        int offset = frame.getOffset() + 1;
-        while (offset < endOffset && array[offset] < 0) {
-            offset++;
-        }
-        // The request id ends at offset. Both numbers take two bytes as a var.
-        if (offset + 2 >= endOffset || array[offset + 1] >= 0) {
-            return false;
-        }
-        int partition = (array[offset + 1] & 0x7F) | (array[offset + 2] << 7);
-        return partition == ANY_REPLICA || partition == LOCAL_REPLICA;
     }
 
     public ByteWriter getBody() {

@@ -1,6 +1,6 @@
 package com.nivaro.velocity.server.http;
 
-import com.nivaro.velocity.server.security.Access;
+import com.nivaro.velocity.protocol.access.Access;
 import com.nivaro.velocity.server.security.Caller;
 import com.nivaro.velocity.server.security.NodeSecurity;
 import com.nivaro.velocity.server.security.Principal;

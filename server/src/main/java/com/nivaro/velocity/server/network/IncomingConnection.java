@@ -2,6 +2,7 @@ package com.nivaro.velocity.server.network;
 
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.access.Access;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.BackupTicket;
@@ -10,7 +11,6 @@ import com.nivaro.velocity.protocol.frame.FrameBuffer;
 import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.protocol.frame.Responses;
 import com.nivaro.velocity.server.network.peer.NodeHello;
-import com.nivaro.velocity.server.security.Access;
 import com.nivaro.velocity.server.security.Caller;
 import com.nivaro.velocity.server.security.Principal;
 import com.nivaro.velocity.server.tls.NodeTls;

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.security;
 
+import com.nivaro.velocity.protocol.access.Role;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -3,15 +3,21 @@ package com.nivaro.velocity.server.security;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataCommand;
+import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.access.Access;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.BackupTicket;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.ReadBounds;
+import com.nivaro.velocity.protocol.frame.RequestHeader;
 import com.nivaro.velocity.protocol.frame.Responses;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -19,6 +25,9 @@ import java.util.function.Supplier;
  * stream costs a table lookup per request. Confined to the connection's thread.
  */
 public final class FrameAuthorizer {
+    /** The request names no stream, and so needs its role on all of them. */
+    private static final int NO_STREAM = Integer.MAX_VALUE;
+
     private final NodeSecurity security;
     private final Caller caller;
     private final List<String> streamNames;
@@ -26,8 +35,8 @@ public final class FrameAuthorizer {
     private final int wildcardRoleMask;
     private final int combinedRoleMask;
 
-    /** By the code of a frame type: set once it is known to be allowed whatever its body holds, and not audited. */
-    private final boolean[] unconditionalFlags = new boolean[256];
+    /** The types that are known to be allowed whatever their body holds, and are not audited. */
+    private final Set<FrameType> unconditionalTypes = EnumSet.noneOf(FrameType.class);
 
     public FrameAuthorizer(NodeSecurity security, Caller caller, SchemaDescriptor schema) {
         this.security = security;
@@ -50,27 +59,23 @@ public final class FrameAuthorizer {
     }
 
     /**
-     * Returns whether the request in {@code frame}, which is not advanced, may be executed. If not, the refusal has
-     * been written to {@code responseBuffer}.
-     *
-     * @throws MalformedDataException if the frame has no valid request header
+     * Returns whether the request, whose {@code body} is not advanced, may be executed. If not, the refusal has been
+     * written to {@code responseBuffer}.
      */
-    public boolean authorizeRequest(ByteReader frame, Supplier<ByteWriter> responseBuffer) {
-        int code = frame.getArray()[frame.getOffset()] & 0xFF;
-        if (unconditionalFlags[code]) {
+    public boolean authorizeRequest(RequestHeader header, ByteReader body, Supplier<ByteWriter> responseBuffer) {
+        FrameType type = header.getType();
+        if (unconditionalTypes.contains(type)) {
             return true;
         }
-        ByteReader reader = new ByteReader(frame.getArray(), frame.getOffset(), frame.getRemaining());
-        FrameType type = FrameType.read(reader);
-        long requestId = reader.readVarLong();
-        int partition = reader.readVarInt();
-        reader.readVarLong();
+        ByteReader reader = new ByteReader(body.getArray(), body.getOffset(), body.getRemaining());
+        long requestId = header.getRequestId();
+        int partition = header.getPartition();
         try {
             // A mark in the metadata group registers a source of one stream.
             boolean isMark = type == FrameType.MARK_HISTORY;
             Access access = isMark && partition == ClusterLayout.METADATA_PARTITION
                     ? Access.APPEND_TO_STREAM
-                    : FrameAccess.getAccess(type);
+                    : type.getAccess();
             if (access == Access.ADMINISTER_CLUSTER) {
                 security.requireAccess(caller, access, Principal.ALL_STREAMS, describeOperation(type));
                 security.recordAdminAction(caller, describeOperation(type), describeAction(type, partition, reader));
@@ -78,7 +83,9 @@ public final class FrameAuthorizer {
                     security.recordBackupCaller(BackupTicket.read(reader), caller);
                 }
             } else if (access.isGrantedBy(access.isPerStream() ? wildcardRoleMask : combinedRoleMask)) {
-                unconditionalFlags[code] = !isMark;
+                if (!isMark) {
+                    unconditionalTypes.add(type);
+                }
             } else {
                 authorizeStream(type, access, reader);
             }
@@ -97,7 +104,7 @@ public final class FrameAuthorizer {
     }
 
     private void authorizeStream(FrameType type, Access access, ByteReader body) {
-        int streamId = access.isPerStream() ? FrameAccess.readStreamId(type, access, body) : FrameAccess.NO_STREAM;
+        int streamId = access.isPerStream() ? readStreamId(type, body) : NO_STREAM;
         boolean isKnown = streamId < roleMasksByStreamId.length;
         if (!isKnown || !access.isGrantedBy(roleMasksByStreamId[streamId])) {
             security.requireAccess(
@@ -106,6 +113,17 @@ public final class FrameAuthorizer {
                     isKnown ? streamNames.get(streamId) : Principal.ALL_STREAMS,
                     describeOperation(type));
         }
+    }
+
+    private static int readStreamId(FrameType type, ByteReader body) {
+        if (type.getKind() == FrameType.Kind.READ) {
+            ReadBounds.skip(body);
+        }
+        if (type == FrameType.READ_OUTCOME) {
+            PackedText.skip(body);
+            return body.hasRemaining() ? body.readVarInt() : NO_STREAM;
+        }
+        return body.readVarInt();
     }
 
     private static String describeAction(FrameType type, int partition, ByteReader body) {

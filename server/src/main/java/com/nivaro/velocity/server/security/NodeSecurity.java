@@ -5,6 +5,7 @@ import com.nivaro.velocity.client.admin.SecurityProblems;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.access.Access;
 import com.nivaro.velocity.protocol.frame.BackupTicket;
 import com.nivaro.velocity.protocol.hashing.StreamHashing;
 import com.nivaro.velocity.server.config.ClusterSecret;

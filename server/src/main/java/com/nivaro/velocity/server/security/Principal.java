@@ -1,5 +1,7 @@
 package com.nivaro.velocity.server.security;
 
+import com.nivaro.velocity.protocol.access.Access;
+import com.nivaro.velocity.protocol.access.Role;
 import java.util.Map;
 
 /**

@@ -39,8 +39,7 @@ final class ClientConnections {
     private final List<ClientConnection> dirtyConnections = new ArrayList<>();
 
     private final InputScheduler inputScheduler = new InputScheduler();
-    private final UnroutedRequests unroutedRequests;
-    private final BindingChecks bindingChecks;
+    private final RequestRouting routing;
     private ClusterLayout layout;
     private volatile Schema schema;
     private long lossCount;
@@ -51,9 +50,7 @@ final class ClientConnections {
         layout = context.getLayout();
         schema = context.view().getSchema();
         lossCount = Math.max(context.view().getState().getLossCount(), LossCounts.getLossCount(schema.getRevision()));
-        unroutedRequests =
-                new UnroutedRequests(context, () -> createDescriptor().getWireVersion());
-        bindingChecks = new BindingChecks(context, () -> createDescriptor().getWireVersion());
+        routing = new RequestRouting(context, () -> createDescriptor().getWireVersion());
     }
 
     /** Returns the handler for a client that has sent HELLO, and queues its WELCOME. */
@@ -84,12 +81,8 @@ final class ClientConnections {
         return inputScheduler;
     }
 
-    BindingChecks getBindingChecks() {
-        return bindingChecks;
-    }
-
-    UnroutedRequests getUnroutedRequests() {
-        return unroutedRequests;
+    RequestRouting getRouting() {
+        return routing;
     }
 
     /** Returns the newest revision that the shard has. Any thread may call it. */
@@ -199,13 +192,13 @@ final class ClientConnections {
     /** Shrinks the buffers of idle clients, and closes slow ones and those whose credential has changed. */
     void maintainConnections(long nowNanos) {
         connections.forEach(ClientConnection::shrinkBuffersIfIdle);
-        connections.forEach(connection -> connection.recordSendProgress(nowNanos));
+        connections.forEach(connection -> connection.getResponses().recordSendProgress(nowNanos));
         connections.stream()
                 .filter(ClientConnection::hasOutdatedCredential)
                 .toList()
                 .forEach(ClientConnection::closeConnection);
         connections.stream()
-                .filter(connection -> connection.isPausedTooLong(nowNanos))
+                .filter(connection -> connection.getResponses().isPausedTooLong(nowNanos))
                 .toList()
                 .forEach(ClientConnection::closeSlowClient);
     }

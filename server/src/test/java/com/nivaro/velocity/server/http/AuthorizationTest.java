@@ -12,14 +12,13 @@ import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.access.Access;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Responses;
 import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.RawConnection;
-import com.nivaro.velocity.server.security.Access;
-import com.nivaro.velocity.server.security.FrameAccess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
@@ -86,9 +85,9 @@ class AuthorizationTest {
         assertThat(EnumSet.allOf(Route.class))
                 .filteredOn(route -> RouteAccess.getAccess(route) == Access.PUBLIC)
                 .containsExactly(Route.STATUS_PAGE, Route.HEALTH, Route.READINESS);
-        assertThat(EnumSet.allOf(FrameType.class)).noneMatch(type -> FrameAccess.getAccess(type) == Access.PUBLIC);
+        assertThat(EnumSet.allOf(FrameType.class)).noneMatch(type -> type.getAccess() == Access.PUBLIC);
         assertThat(List.of(FrameType.CHECKPOINT, FrameType.ACCEPT_DATA_LOSS))
-                .allMatch(type -> FrameAccess.getAccess(type) == Access.ADMINISTER_CLUSTER);
+                .allMatch(type -> type.getAccess() == Access.ADMINISTER_CLUSTER);
     }
 
     @ParameterizedTest
@@ -133,7 +132,7 @@ class AuthorizationTest {
                 ByteReader response = RawConnection.readResponse(socket);
                 assertThat(response.readByte() != ErrorCode.FORBIDDEN.getWireCode())
                         .as(name)
-                        .isEqualTo(getAllowedNames(FrameAccess.getAccess(type)).contains(name));
+                        .isEqualTo(getAllowedNames(type.getAccess()).contains(name));
             }
         }
     }

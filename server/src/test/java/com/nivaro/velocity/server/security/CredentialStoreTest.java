@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.client.Credential;
+import com.nivaro.velocity.protocol.access.Access;
 import com.nivaro.velocity.server.config.ConfigException;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -10,6 +10,7 @@ import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.ShardStatus;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
+import com.nivaro.velocity.protocol.frame.RequestHeader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -192,7 +193,8 @@ public final class SimulatedNode {
     public void receiveRequest(int partition, byte[] frame) {
         if (isRunning()) {
             SimulatedShard host = shards.get(disk.getLayout().getShardIndex(partition, getId(), shards.size()));
-            host.submitInput(shard -> SimulatedShard.forEachFrame(frame, body -> shard.receiveRequest(host, body)));
+            host.submitInput(shard -> SimulatedShard.forEachFrame(
+                    frame, body -> shard.receiveRequest(host, new RequestHeader().read(body), body)));
         }
     }
 

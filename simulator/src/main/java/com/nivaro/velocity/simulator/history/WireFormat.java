@@ -10,6 +10,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.AggregateValues;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.RequestHeader;
 import com.nivaro.velocity.protocol.frame.Responses;
 import com.nivaro.velocity.simulator.cluster.SimulatedCluster;
 import com.nivaro.velocity.simulator.history.Operation.AcceptDataLoss;
@@ -94,8 +95,7 @@ public final class WireFormat {
             case AcceptDataLoss _ -> FrameType.ACCEPT_DATA_LOSS;
         };
         ByteWriter writer = new ByteWriter();
-        int prefixOffset = type.beginFrame(writer);
-        writer.writeVarLong(requestId).writeVarLong(partition).writeVarLong(timeoutMillis);
+        int prefixOffset = RequestHeader.beginRequest(writer, type, requestId, partition, timeoutMillis);
         switch (operation) {
             case Append append -> writeAppend(append, 0, writer);
             case ExcludingAppend(Append append) -> writeAppend(append, FLAG_EXCLUDE_CURRENT, writer);

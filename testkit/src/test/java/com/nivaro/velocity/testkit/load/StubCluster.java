@@ -14,6 +14,7 @@ import com.nivaro.velocity.protocol.frame.FrameBuffer;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.ReadBounds;
 import com.nivaro.velocity.protocol.frame.RequestFlags;
+import com.nivaro.velocity.protocol.frame.RequestHeader;
 import com.nivaro.velocity.protocol.frame.Responses;
 import com.nivaro.velocity.protocol.frame.Welcome;
 import com.nivaro.velocity.protocol.hashing.HashAlgorithm;
@@ -66,6 +67,7 @@ final class StubCluster {
     private final ClusterLayout layout;
     private final Selector selector = Selector.open();
     private final ByteBuffer input = ByteBuffer.allocateDirect(1 << 20);
+    private final RequestHeader header = new RequestHeader();
     private final ByteWriter output = new ByteWriter();
     private long offset = 1 << 28;
 
@@ -132,8 +134,7 @@ final class StubCluster {
     }
 
     private void answerFrame(ByteReader frame, int nodeId, long nowMillis) {
-        FrameType type = FrameType.read(frame);
-        if (type == FrameType.HELLO) {
+        if (FrameType.HELLO.isTypeOf(frame)) {
             List<PartitionOwner> owners = IntStream.range(0, PARTITION_COUNT)
                     .mapToObj(partition -> new PartitionOwner(partition, 1 + partition % ClusterLayout.ZONE_COUNT, 1))
                     .toList();
@@ -142,9 +143,8 @@ final class StubCluster {
             output.endLengthPrefix(prefixOffset);
             return;
         }
-        long requestId = frame.readVarLong();
-        frame.readVarLong();
-        frame.readVarLong();
+        FrameType type = header.read(frame).getType();
+        long requestId = header.getRequestId();
         int prefixOffset = Responses.beginAnswer(output, requestId);
         switch (type) {
             case PING -> {}

@@ -122,7 +122,7 @@ public final class ClusterMetadata {
 
     /** Returns whether a request's body has a sensitive value that only a node can hash. */
     public boolean hasClearValue(FrameType type, ByteWriter body) {
-        if (!encodesClearValues || !UnroutedRequest.canHoldSensitiveValues(type)) {
+        if (!encodesClearValues || type.getTarget() != FrameType.Target.KEY) {
             return false;
         }
         List<String> clearValues = new ArrayList<>(1);

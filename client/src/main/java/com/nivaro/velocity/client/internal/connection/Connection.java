@@ -12,6 +12,7 @@ import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameBuffer;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Hello;
+import com.nivaro.velocity.protocol.frame.RequestHeader;
 import com.nivaro.velocity.protocol.frame.Responses;
 import com.nivaro.velocity.protocol.frame.Welcome;
 import com.nivaro.velocity.transport.NettyTransport;
@@ -218,8 +219,7 @@ public final class Connection {
         if (type.isForwardable()) {
             nodeClock.writeSendTime(output, nowNanos);
         }
-        int prefixOffset = type.beginFrame(output);
-        output.writeVarLong(requestId).writeVarLong(partition).writeVarLong(timeoutMillis);
+        int prefixOffset = RequestHeader.beginRequest(output, type, requestId, partition, timeoutMillis);
         output.writeBytes(body, 0, bodyLength).endLengthPrefix(prefixOffset);
     }
 

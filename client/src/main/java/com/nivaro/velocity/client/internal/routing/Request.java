@@ -172,31 +172,18 @@ public final class Request<T> extends ClientFuture<T> {
         return (possiblyLogged || pendingMask != 0) && hasEffect();
     }
 
-    /** A binding alone decides nothing, and the first byte of a metadata command says whether it is a dry run. */
     public boolean hasEffect() {
-        return switch (type) {
-            case APPEND, DECIDE, ACCEPT_RESTORE, ACCEPT_DATA_LOSS -> true;
-            case METADATA_COMMAND -> body[0] == 0;
-            default -> false;
-        };
+        return type.hasEffect(body);
     }
 
     /** Returns whether the call of this request makes one like it for every partition. */
     public boolean isSentToEveryPartition() {
-        return switch (type) {
-            case READ_OUTCOME_FEED, MARK_HISTORY, READ_SCHEMA_PROGRESS, ACCEPT_RESTORE, FENCE_DECISIONS -> true;
-            default -> false;
-        };
+        return type.getTarget() == FrameType.Target.EVERY_PARTITION;
     }
 
     /** Returns whether a later schema may accept this request, which a node has refused with {@code code}. */
     boolean mayDependOnSchema(ErrorCode code) {
-        return code.dependsOnSchema()
-                && code != ErrorCode.FORBIDDEN
-                && switch (type) {
-                    case APPEND, BIND, DECIDE, READ_AGGREGATES, READ_EVENT, READ_STATE -> true;
-                    default -> false;
-                };
+        return code.dependsOnSchema() && code != ErrorCode.FORBIDDEN && type.getTarget() == FrameType.Target.KEY;
     }
 
     /** Returns whether an attempt other than the one that completed this request may have been logged. */

@@ -1,4 +1,4 @@
-package com.nivaro.velocity.server.security;
+package com.nivaro.velocity.protocol.access;
 
 import java.util.Arrays;
 import java.util.Locale;
@@ -18,7 +18,7 @@ public enum Role {
         this.bit = bit;
     }
 
-    static Role parse(String name) {
+    public static Role parse(String name) {
         return Arrays.stream(values())
                 .filter(role -> role.getExternalName().equals(name))
                 .findFirst()
@@ -26,11 +26,11 @@ public enum Role {
                         () -> new IllegalArgumentException("a role must be append, read, decide, admin or hash_key"));
     }
 
-    int getBit() {
+    public int getBit() {
         return bit;
     }
 
-    String getExternalName() {
+    public String getExternalName() {
         return name().toLowerCase(Locale.ROOT);
     }
 }

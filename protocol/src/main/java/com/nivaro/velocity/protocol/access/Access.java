@@ -1,4 +1,4 @@
-package com.nivaro.velocity.server.security;
+package com.nivaro.velocity.protocol.access;
 
 /** What a request requires of its caller. */
 public enum Access {
@@ -15,7 +15,6 @@ public enum Access {
     READ_ANY_STREAM_OUTCOME(Role.READ.getBit() | Role.DECIDE.getBit(), "role read or decide on any stream"),
     WRITE_ANY_STREAM(Role.APPEND.getBit() | Role.DECIDE.getBit(), "role append or decide on any stream"),
 
-    /** The default of every frame type and route. */
     ADMINISTER_CLUSTER(Role.ADMIN.getBit(), "role admin on *");
 
     private final int roleMask;
@@ -35,11 +34,11 @@ public enum Access {
     }
 
     /** Returns whether one of the roles in {@code grantedMask} is sufficient. */
-    boolean isGrantedBy(int grantedMask) {
+    public boolean isGrantedBy(int grantedMask) {
         return roleMask == 0 || (grantedMask & (roleMask | Role.ADMIN.getBit())) != 0;
     }
 
-    String getDescription() {
+    public String getDescription() {
         return description;
     }
 }

@@ -1,0 +1,24 @@
+package com.nivaro.velocity.engine;
+
+import com.nivaro.velocity.engine.request.Request;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.frame.FrameType;
+
+/** Handles the requests of kind {@link FrameType.Kind#CONTROL} for a shard and its replicas. */
+record ControlRequests(ReplicaSet replicas, StatusReporter statusReporter) {
+    void receiveRequest(FrameType type, int partition, Request request, ByteReader body, long arrivalNanos) {
+        switch (type) {
+            case PING -> request.answerEmpty();
+            case STATUS -> request.answer(statusReporter.getStatus()::write);
+            case CHECKPOINT -> replicas.getReplica(partition).getReplicaState().requestCheckpoint(request);
+            case BACKUP_STEP ->
+                replicas.getReplica(partition).getReplicaState().receiveBackupStep(request, body, arrivalNanos);
+            case ACCEPT_DATA_LOSS -> {
+                replicas.getReplica(partition).getRaft().acceptDataLoss();
+                request.answerEmpty();
+            }
+            default -> throw new MalformedDataException("frame type %s has no control handler".formatted(type));
+        }
+    }
+}
