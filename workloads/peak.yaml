@@ -3,8 +3,9 @@
 
 seed: 1                        # fixes the traffic; event ids and verified keys are new in every run
 rate: 250000                   # authorizations per second, bursts included, with Poisson arrivals
+preload: false                 # first fill the window with backdated authorizations, as fast as the cluster answers
 ramp_up: 5s                    # the rate stays low, then rises, while the JIT compiles; not measured
-warmup: 3s                     # at the full rate; not measured. 5m fills the window first
+warmup: 3s                     # at the full rate; not measured. 5m fills the window without `preload`
 duration: 60s                  # measured
 surge_duration: 0s             # whole seconds at the start of the measurement,
 surge_factor: 2                # in which the rate is multiplied by this

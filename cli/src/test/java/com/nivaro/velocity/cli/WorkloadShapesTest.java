@@ -76,6 +76,28 @@ class WorkloadShapesTest {
     }
 
     @Test
+    void preloadsAWindowWhoseEventsAreVerifiedAndRefunded() throws InterruptedException {
+        LoadReport report = runWorkload(
+                "peak.yaml",
+                Map.of(
+                        "preload",
+                        "true",
+                        "rate",
+                        "100",
+                        "duration",
+                        "3s",
+                        "refund_ratio",
+                        "0.5",
+                        "old_refund_share",
+                        "1"));
+
+        assertThat(report.violations()).isEmpty();
+        assertThat(report.verification().eventCount()).isGreaterThan(100 * 300);
+        assertThat(report.verification().merchantAnswerCount()).isPositive();
+        assertThat(report.verification().approvedRefundCount()).isPositive();
+    }
+
+    @Test
     void sendsMostRequestsFromTheZoneWithTheHighestWeight() throws InterruptedException {
         Map<String, LoadReport.Latency> latencyByZone =
                 runWorkload("uneven-zones.yaml", Map.of()).authorizationByZone();

@@ -125,6 +125,9 @@ public final class BenchmarkCommand implements Callable<Integer> {
                 ? List.of()
                 : faultPlan.faults().stream().map(BenchmarkFault::kind).toList();
         List<Workload> workloads = loadWorkloads();
+        if (workloads.size() > 1 && workloads.getFirst().preload()) {
+            throw new IllegalArgumentException("a preload fills the window for one rate, but --rates has " + rates);
+        }
         if (jsonFile != null) {
             Files.writeString(jsonFile, "");
         }
@@ -147,8 +150,8 @@ public final class BenchmarkCommand implements Callable<Integer> {
                     nodeSettings);
             ToolCpus toolCpus = ToolCpus.divideCpus(cluster.getRemainingCpus());
 
-            String setup =
-                    describeCluster(cluster.getState().plan(), allCpus) + "; " + temporaryCluster.describeNetwork();
+            String setup = describeCluster(cluster.getState().plan(), allCpus) + "; "
+                    + temporaryCluster.describeNetwork() + (workloads.getFirst().preload() ? "; preloaded window" : "");
             System.out.println(setup);
             if (cluster.getState().lab() == null && faultKinds.stream().anyMatch(BenchmarkFault.Kind::needsLab)) {
                 throw new IllegalArgumentException("the cuts and slow-link of --faults need the zone lab");
@@ -277,7 +280,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
             run.awaitTrafficEnd();
             // The check of the history is parallel.
             toolCpus.getGeneratorCpus().pinCurrentProcess();
-            long retainedCount = countRetainedEvents(run.getTimeSeries(), workload.retention());
+            long retainedCount = countRetainedEvents(run, workload.retention());
             // Reports a node that crashed, with its log, before the directory is deleted.
             cluster.waitUntilServing(
                     cluster.getNodes().stream().filter(isKilled.negate()).toList());
@@ -303,19 +306,19 @@ public final class BenchmarkCommand implements Callable<Integer> {
         }
     }
 
-    /** Adds the {@code seconds} of the traffic that has just ended to those of the earlier rates. */
-    private long countRetainedEvents(List<LoadReport.Second> seconds, Duration retention) {
+    /** Adds the seconds of the traffic that has just ended to those of the earlier rates. */
+    private long countRetainedEvents(LoadRun run, Duration retention) {
+        List<LoadReport.Second> seconds = run.getTimeSeries();
         long nowMillis = System.currentTimeMillis();
         for (LoadReport.Second second : seconds) {
             long endMillis = nowMillis - 1000L * Math.max(0, seconds.getLast().second() - 1 - second.second());
             eventCountByTime.merge(endMillis, second.count(), Long::sum);
         }
-        return eventCountByTime
-                .tailMap(retention.isZero() ? 0 : nowMillis - retention.toMillis(), false)
-                .values()
-                .stream()
-                .mapToLong(Long::longValue)
-                .sum();
+        long expiredMillis = retention.isZero() ? 0 : nowMillis - retention.toMillis();
+        return run.countPreloadedEvents(expiredMillis)
+                + eventCountByTime.tailMap(expiredMillis, false).values().stream()
+                        .mapToLong(Long::longValue)
+                        .sum();
     }
 
     private static void timeRestart(LocalCluster cluster) {

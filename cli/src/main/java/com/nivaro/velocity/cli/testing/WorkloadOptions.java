@@ -18,6 +18,9 @@ final class WorkloadOptions {
     @Option(names = "--warmup", paramLabel = "3s", description = "Traffic before that, which is not measured.")
     private @Nullable String warmup;
 
+    @Option(names = "--preload", description = "First fill the window, as fast as the cluster answers.")
+    private boolean preloads;
+
     @Option(names = "--seed", paramLabel = "N", description = "The seed of the traffic.")
     private @Nullable String seed;
 
@@ -32,6 +35,7 @@ final class WorkloadOptions {
         addOverride("rate", rate);
         addOverride("duration", duration);
         addOverride("warmup", warmup);
+        addOverride("preload", preloads ? "true" : null);
         addOverride("seed", seed);
         addOverride("retention", retention);
         return Workload.load(workloadFile, overrides);

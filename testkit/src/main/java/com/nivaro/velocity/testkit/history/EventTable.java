@@ -9,20 +9,19 @@ import org.jspecify.annotations.Nullable;
 public final class EventTable extends WriteTable {
     private static final Column CARD = LAST_SHARED_COLUMN.createNext(Integer.BYTES);
     private static final Column MERCHANT = CARD.createNext(Integer.BYTES);
-    private static final Column RELATIVE_TIME_MILLIS = MERCHANT.createNext(Integer.BYTES);
-    private static final Column FIRST_AS_OF_MILLIS = RELATIVE_TIME_MILLIS.createNext(Long.BYTES);
+    private static final Column TIME_MILLIS = MERCHANT.createNext(Long.BYTES);
+    private static final Column FIRST_AS_OF_MILLIS = TIME_MILLIS.createNext(Long.BYTES);
     /** Of a guarded append: 0 until it is answered. */
     private static final Column VERDICT = FIRST_AS_OF_MILLIS.createNext(Byte.BYTES);
 
     private static final int APPROVED = 1;
     private static final int DECLINED = 2;
 
-    private final long originMillis;
     private final KeyNames names;
 
-    EventTable(Arena arena, long originMillis, KeyNames names, ViolationLog violations) {
+    EventTable(Arena arena, KeyNames names, ViolationLog violations) {
         super(arena, VERDICT, violations);
-        this.originMillis = originMillis;
+
         this.names = names;
     }
 
@@ -31,7 +30,7 @@ public final class EventTable extends WriteTable {
         int row = addWrite(eventIndex, amount, sentNanos);
         table.set(row, CARD, card);
         table.set(row, MERCHANT, merchant);
-        table.set(row, RELATIVE_TIME_MILLIS, timeMillis - originMillis);
+        table.set(row, TIME_MILLIS, timeMillis);
         return row;
     }
 
@@ -44,7 +43,7 @@ public final class EventTable extends WriteTable {
     }
 
     public long getTimeMillis(int row) {
-        return originMillis + table.get(row, RELATIVE_TIME_MILLIS);
+        return table.get(row, TIME_MILLIS);
     }
 
     /** Records the verdict in an answer to a guarded append, which must be that of every earlier answer. */

@@ -13,21 +13,28 @@ import java.util.stream.IntStream;
 public final class History implements AutoCloseable {
     private final Arena arena = Arena.ofShared();
     private final ViolationLog violations = new ViolationLog();
-    private final HistoryOptions options;
+
     private final KeyNames names;
     private final EventTable events;
     private final RefundTable refunds;
     private final AnswerTable cardAnswers;
     private final AnswerTable merchantAnswers;
+    private volatile HistoryOptions options;
 
     public History(HistoryOptions options, KeyNames names) {
         this.options = options;
         this.names = names;
-        events = new EventTable(arena, options.originMillis(), names, violations);
+        events = new EventTable(arena, names, violations);
         refunds = new RefundTable(arena, names, violations);
         cardAnswers = new AnswerTable(arena, 0, card -> "card=" + names.getCardNumber(card));
         merchantAnswers = new AnswerTable(
                 arena, options.partitionCount(), merchant -> "merchant=" + names.getMerchantId(merchant));
+    }
+
+    /** Sets {@link HistoryOptions#originMillis}, which is known only after a preload. Call it before the first answer is added. */
+    public synchronized void setOriginMillis(long originMillis) {
+        options = new HistoryOptions(
+                options.partitionCount(), options.windowMillis(), originMillis, options.maxClockSkewMillis());
     }
 
     public History createEmptyCopy() {

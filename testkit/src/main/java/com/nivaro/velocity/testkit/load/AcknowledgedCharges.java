@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class AcknowledgedCharges {
     private final int senderCount;
+    /** The earlier transactions were preloaded, and have no bit. */
+    private final long firstSequence;
+    /** False if a guard can have declined them. */
+    private final boolean arePreloadedRefundable;
+
     private final AtomicLongArray bits;
     /** Other CPUs read the sample, so it takes only about as many charges as there are token reads. */
     private final int samplingShift;
@@ -31,8 +36,10 @@ final class AcknowledgedCharges {
         }
     }
 
-    AcknowledgedCharges(Workload workload, int senderCount) {
+    AcknowledgedCharges(Workload workload, int senderCount, long firstSequence) {
         this.senderCount = senderCount;
+        this.firstSequence = firstSequence;
+        arePreloadedRefundable = workload.guardDecision().isEmpty();
         double senderRate = workload.rate() / senderCount;
         double surgeExtraSeconds =
                 (workload.surgeFactor() - 1) * (double) workload.surgeDuration().toSeconds();
@@ -46,7 +53,7 @@ final class AcknowledgedCharges {
     }
 
     void addCharge(Transaction transaction, Answer answer) {
-        long sequence = transaction.index() / senderCount;
+        long sequence = transaction.index() / senderCount - firstSequence;
         if (sequence / Long.SIZE < bits.length()) {
             bits.getAndAccumulate((int) (sequence / Long.SIZE), 1L << sequence, (word, bit) -> word | bit);
         }
@@ -65,7 +72,15 @@ final class AcknowledgedCharges {
     }
 
     boolean isAcknowledged(long sequence) {
-        return sequence / Long.SIZE < bits.length() && (bits.get((int) (sequence / Long.SIZE)) & 1L << sequence) != 0;
+        long bitIndex = sequence - firstSequence;
+        return bitIndex < 0
+                ? arePreloadedRefundable
+                : bitIndex / Long.SIZE < bits.length()
+                        && (bits.get((int) (bitIndex / Long.SIZE)) & 1L << bitIndex) != 0;
+    }
+
+    long getFirstSequence() {
+        return firstSequence;
     }
 
     @Nullable

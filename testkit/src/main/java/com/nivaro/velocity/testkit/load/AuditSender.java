@@ -45,6 +45,17 @@ final class AuditSender {
         new Batch(/* retriesFailures= */ false).sendRequests(items, requestFactory, AuditSender::selectClient);
     }
 
+    /** As {@link #sendAll}, but through the clients whose I/O threads share the CPU of one sender. */
+    void sendAllFromSender(int senderIndex, IntStream items, IntFunction<Request<?>> requestFactory)
+            throws InterruptedException {
+        int ownClientCount = Math.ceilDiv(clients.getClientCount() - senderIndex, clients.getSenderCount());
+        new Batch(/* retriesFailures= */ true)
+                .sendRequests(
+                        items,
+                        requestFactory,
+                        index -> senderIndex + index / REQUESTS_PER_CLIENT % ownClientCount * clients.getSenderCount());
+    }
+
     /** The first requests rotate one by one, so that a few of them come from every zone too. */
     private static int selectClient(int requestIndex) {
         return requestIndex < MAX_IN_FLIGHT ? requestIndex : requestIndex / REQUESTS_PER_CLIENT;

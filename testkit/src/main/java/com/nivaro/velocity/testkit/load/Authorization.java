@@ -156,7 +156,7 @@ final class Authorization extends Request<AppendResult> {
 
     private void addCardAnswer(
             AppendResult result, long sentNanos, long receivedNanos, @Nullable Position minimum, Position position) {
-        if (context.keys().isVerifiedCard(transaction.card())) {
+        if (context.keys().isVerifiedCard(transaction.card()) && !context.isPreload()) {
             AggregateCopies.checkCopies(
                     result.aggregates(), context.history().getViolations(), () -> describeRequest() + ": " + result);
             context.history()

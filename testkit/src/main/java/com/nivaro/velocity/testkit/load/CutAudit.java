@@ -3,7 +3,6 @@ package com.nivaro.velocity.testkit.load;
 import com.nivaro.velocity.client.DecisionResult;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.testkit.history.EventTable;
-import com.nivaro.velocity.testkit.history.History;
 import com.nivaro.velocity.testkit.history.HistoryPrefix;
 import com.nivaro.velocity.testkit.history.RefundOutcome;
 import com.nivaro.velocity.testkit.history.RefundTable;
@@ -28,20 +27,12 @@ public final class CutAudit implements AutoCloseable {
 
     CutAudit(RunContext source, HistoryCut cut, ClientPool clients) {
         this.clients = clients;
-        History copy = source.history().createEmptyCopy();
-        context = new RunContext(
-                source.workload(),
-                source.clock(),
-                source.transactions(),
-                source.keys(),
-                copy,
-                new LatestAnswers(),
-                source.retention(),
-                source.hotCharge());
+        context = source.withEmptyHistory();
+
         sender = new AuditSender(context, clients);
         long cutNanos = TimeUnit.MILLISECONDS.toNanos(
                 cut.keptBeforeMillis() - source.clock().originMillis());
-        prefix = new HistoryPrefix(source.history(), copy, cut.eventCount(), cut.refundCount(), cutNanos);
+        prefix = new HistoryPrefix(source.history(), context.history(), cut.eventCount(), cut.refundCount(), cutNanos);
     }
 
     /**

@@ -1,18 +1,14 @@
 package com.nivaro.velocity.testkit.load;
 
 import com.nivaro.velocity.testkit.history.History;
-import com.nivaro.velocity.testkit.history.HistoryOptions;
 import com.nivaro.velocity.testkit.os.Scheduling;
 import com.nivaro.velocity.testkit.report.GapTracker;
 import com.nivaro.velocity.testkit.report.LoadInterval;
 import com.nivaro.velocity.testkit.report.LoadReport;
 import com.nivaro.velocity.testkit.report.Series;
 import com.nivaro.velocity.testkit.report.ZoneMetrics;
-import com.nivaro.velocity.testkit.workload.KeySpace;
 import com.nivaro.velocity.testkit.workload.RunClock;
-import com.nivaro.velocity.testkit.workload.TransactionSource;
 import com.nivaro.velocity.testkit.workload.Workload;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -32,6 +28,7 @@ public final class LoadRun implements AutoCloseable {
 
     private final LoadOptions options;
     private final RunContext context;
+    private final PreloadedEvents preloaded;
     private final Dispatcher dispatcher;
     private final ProgressMonitor monitor;
     private final AuditSender auditSender;
@@ -44,28 +41,16 @@ public final class LoadRun implements AutoCloseable {
     private long previousRequestCount;
     private long previousErrorCount;
 
-    private LoadRun(Workload workload, LoadOptions options, ClientPool clients) {
+    private LoadRun(RunContext preloadContext, PreloadedEvents preloaded, LoadOptions options, ClientPool clients) {
         this.options = options;
-        long runNonce = new SecureRandom().nextLong();
+        this.preloaded = preloaded;
+        Workload workload = preloadContext.workload();
         List<ZoneMetrics> metricsBySender = Stream.generate(() -> new ZoneMetrics(workload))
                 .limit(clients.getSenderCount())
                 .toList();
-        RunClock clock = RunClock.createStartingAfter(START_DELAY_MILLIS);
-        KeySpace keys = new KeySpace(workload, clock.originMillis(), runNonce);
-        HistoryOptions historyOptions = new HistoryOptions(
-                clients.getPartitionCount(),
-                workload.window().toMillis(),
-                clock.originMillis(),
-                workload.maxClockSkew().toMillis());
-        context = new RunContext(
-                workload,
-                clock,
-                new TransactionSource(workload),
-                keys,
-                new History(historyOptions, keys),
-                new LatestAnswers(),
-                new Retention(workload, clock, clients.getSenderCount()),
-                new HotCharge());
+        context = preloadContext.startTraffic(preloaded, clients.getSenderCount());
+        RunClock clock = context.clock();
+
         GapTracker gaps = new GapTracker(
                 clients.getPartitionCount(), workload.getMeasurementStartNanos(), workload.getEndNanos());
         dispatcher = new Dispatcher(workload, clock, clients, metricsBySender, gaps);
@@ -74,11 +59,25 @@ public final class LoadRun implements AutoCloseable {
         resolver = new OutcomeResolver(context, auditSender);
     }
 
-    /** Connects the clients and starts the ramp-up. */
+    /** Connects the clients, blocks for the preload if the workload has one, and starts the ramp-up. */
     public static LoadRun start(Workload workload, LoadOptions options) {
-        LoadRun run = new LoadRun(workload, options, ClientPool.connect(workload, options));
-        run.startThreads();
-        return run;
+        ClientPool clients = ClientPool.connect(workload, options);
+        RunContext context = RunContext.createForPreload(workload, clients);
+        LoadRun run = null;
+        try {
+            run = new LoadRun(
+                    context, new Preloader(context, clients, options.progress()).preloadEvents(), options, clients);
+            run.startThreads();
+            return run;
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("the preload was interrupted", exception);
+        } finally {
+            if (run == null) {
+                clients.close();
+                context.history().close();
+            }
+        }
     }
 
     /** Runs {@code workload} to its end. */
@@ -92,7 +91,7 @@ public final class LoadRun implements AutoCloseable {
         Workload workload = context.workload();
         int senderCount = dispatcher.clients().getSenderCount();
         List<AcknowledgedCharges> chargesBySender = Stream.generate(
-                        () -> new AcknowledgedCharges(workload, senderCount))
+                        () -> new AcknowledgedCharges(workload, senderCount, preloaded.sequenceCount()))
                 .limit(senderCount)
                 .toList();
         SplittableRandom random = new SplittableRandom(workload.seed());
@@ -192,6 +191,12 @@ public final class LoadRun implements AutoCloseable {
         } catch (ExecutionException exception) {
             throw new IllegalStateException("the load generator failed: " + exception.getCause(), exception);
         }
+    }
+
+    /** Returns the number of preloaded events whose time is after {@code timeMillis}. */
+    public long countPreloadedEvents(long timeMillis) {
+        return (preloaded.sequenceCount() - preloaded.findSequenceAfter(timeMillis))
+                * dispatcher.clients().getSenderCount();
     }
 
     /** Returns the authorizations of each second, once {@link #awaitTrafficEnd} has returned. */

@@ -12,10 +12,12 @@ final class Retention {
 
     private final Workload workload;
     private final RunClock clock;
+    private final PreloadedEvents preloaded;
     /** By sender and second: how many of the sender's transactions were due before that second. 0 until it is known. */
     private final AtomicLongArray[] earlierCounts;
 
-    Retention(Workload workload, RunClock clock, int senderCount) {
+    Retention(Workload workload, RunClock clock, int senderCount, PreloadedEvents preloaded) {
+        this.preloaded = preloaded;
         this.workload = workload;
         this.clock = clock;
         earlierCounts = new AtomicLongArray[senderCount];
@@ -43,8 +45,11 @@ final class Retention {
     private long findFirstRetainedSequence(int senderIndex, long timeMillis) {
         long lastExpiredDueMillis = timeMillis - workload.retention().toMillis() + workload.getMaxEventAgeMillis();
         long second = Math.floorDiv(lastExpiredDueMillis - clock.originMillis(), 1000) + 1;
-        if (workload.retention().isZero() || second <= 0) {
+        if (workload.retention().isZero()) {
             return 0;
+        }
+        if (second <= 0) {
+            return preloaded.findSequenceAfter(lastExpiredDueMillis);
         }
         AtomicLongArray counts = earlierCounts[senderIndex];
         long count = second < counts.length() ? counts.get((int) second) : 0;

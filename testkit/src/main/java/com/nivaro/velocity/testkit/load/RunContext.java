@@ -1,12 +1,19 @@
 package com.nivaro.velocity.testkit.load;
 
 import com.nivaro.velocity.testkit.history.History;
+import com.nivaro.velocity.testkit.history.HistoryOptions;
 import com.nivaro.velocity.testkit.workload.KeySpace;
 import com.nivaro.velocity.testkit.workload.RunClock;
 import com.nivaro.velocity.testkit.workload.TransactionSource;
 import com.nivaro.velocity.testkit.workload.Workload;
+import java.security.SecureRandom;
+import java.util.concurrent.TimeUnit;
 
-/** What every request of a run needs. */
+/**
+ * What every request of a run needs.
+ *
+ * @param isPreload whether {@code clock} is that of the preload, on which only the order of the writes can be checked
+ */
 record RunContext(
         Workload workload,
         RunClock clock,
@@ -15,4 +22,60 @@ record RunContext(
         History history,
         LatestAnswers latestAnswers,
         Retention retention,
-        HotCharge hotCharge) {}
+        HotCharge hotCharge,
+        boolean isPreload) {
+    /** The instants of the preload precede those of the traffic, whenever that starts. */
+    private static final long PRELOAD_CLOCK_OFFSET_MILLIS = TimeUnit.DAYS.toMillis(30);
+
+    static RunContext createForPreload(Workload workload, ClientPool clients) {
+        RunClock clock = RunClock.createStartingAfter(PRELOAD_CLOCK_OFFSET_MILLIS);
+        long firstEventMillis = System.currentTimeMillis()
+                + LoadRun.START_DELAY_MILLIS
+                - Preloader.computeBacklog(workload).toMillis();
+        KeySpace keys = new KeySpace(workload, firstEventMillis, new SecureRandom().nextLong());
+        HistoryOptions options = new HistoryOptions(
+                clients.getPartitionCount(),
+                workload.window().toMillis(),
+                clock.originMillis(),
+                workload.maxClockSkew().toMillis());
+        return new RunContext(
+                workload,
+                clock,
+                new TransactionSource(workload),
+                keys,
+                new History(options, keys),
+                new LatestAnswers(),
+                new Retention(workload, clock, clients.getSenderCount(), PreloadedEvents.NONE),
+                new HotCharge(),
+                /* isPreload= */ true);
+    }
+
+    /** Returns the context of the traffic that follows the preload, and moves the history to its clock. */
+    RunContext startTraffic(PreloadedEvents preloaded, int senderCount) {
+        RunClock trafficClock = RunClock.createStartingAfter(LoadRun.START_DELAY_MILLIS);
+        history.setOriginMillis(trafficClock.originMillis());
+        return new RunContext(
+                workload,
+                trafficClock,
+                transactions,
+                keys,
+                history,
+                latestAnswers,
+                new Retention(workload, trafficClock, senderCount, preloaded),
+                hotCharge,
+                /* isPreload= */ false);
+    }
+
+    RunContext withEmptyHistory() {
+        return new RunContext(
+                workload,
+                clock,
+                transactions,
+                keys,
+                history.createEmptyCopy(),
+                new LatestAnswers(),
+                retention,
+                hotCharge,
+                isPreload);
+    }
+}

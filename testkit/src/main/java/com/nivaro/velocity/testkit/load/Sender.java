@@ -54,6 +54,7 @@ final class Sender implements Runnable {
         this.senderIndex = senderIndex;
         this.random = random;
         senderCount = chargesBySender.size();
+        transactionCount = chargesBySender.get(senderIndex).getFirstSequence();
         zoneCount = dispatcher.clients().getZones().size();
         clientCount = dispatcher.clients().getClientCount();
         ownClientIndex = senderIndex;

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 public record Workload(
         long seed,
         double rate,
+        boolean preload,
         Duration rampUp,
         Duration warmup,
         Duration duration,

@@ -19,7 +19,7 @@ class RetentionTest {
 
     private static Retention createRetention(String duration) {
         Workload workload = Workload.load(null, Map.of("retention", duration, "duration", "52s"));
-        Retention retention = new Retention(workload, new RunClock(0, ORIGIN_MILLIS), 2);
+        Retention retention = new Retention(workload, new RunClock(0, ORIGIN_MILLIS), 2, PreloadedEvents.NONE);
         for (int second = 0; second < 60; second++) {
             retention.recordSecond(0, second, 100L * second);
             retention.recordSecond(1, second, 100L * second);
@@ -77,6 +77,16 @@ class RetentionTest {
         return PaymentsSchema.toRefundOutcome(
                         result, timeMillis -> createRetention(retention).isRetained(2 * 1000, timeMillis))
                 .verdict();
+    }
+
+    @Test
+    void retainsThePreloadedEventsThatAreYoungerThanTheRetention() {
+        Workload workload = Workload.load(null, Map.of("retention", "30s"));
+        Retention retention = new Retention(
+                workload, new RunClock(0, ORIGIN_MILLIS), 2, new PreloadedEvents(4000, ORIGIN_MILLIS - 40_000, 10));
+
+        assertThat(retention.isRetained(2 * 1500, ORIGIN_MILLIS)).isFalse();
+        assertThat(retention.isRetained(2 * 1501, ORIGIN_MILLIS)).isTrue();
     }
 
     @Test
