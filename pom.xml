@@ -16,6 +16,7 @@
     <module>raft</module>
     <module>processor</module>
     <module>storage</module>
+    <module>migration</module>
     <module>engine</module>
     <module>server</module>
     <module>checker</module>
@@ -149,6 +150,14 @@
   </dependencies>
 
   <build>
+    <pluginManagement>
+      <plugins>
+        <plugin>
+          <artifactId>maven-shade-plugin</artifactId>
+          <version>3.6.2</version>
+        </plugin>
+      </plugins>
+    </pluginManagement>
     <plugins>
       <plugin>
         <artifactId>maven-resources-plugin</artifactId>

@@ -75,7 +75,7 @@
         </dependency>
       </dependencies>
     </profile>
-    <!-- Collects every runtime jar in the directory that bin/velocity names. -->
+    <!-- Collects every runtime jar in the directory that bin/build-jars or bin/build-release names. -->
     <profile>
       <id>jars</id>
       <activation>
@@ -100,7 +100,50 @@
                 </goals>
                 <configuration>
                   <includeScope>runtime</includeScope>
+                  <excludeArtifactIds>rocksdbjni,lz4-java,snappy-java,zstd-jni</excludeArtifactIds>
+                  <excludeClassifiers>osx-aarch_64,osx-x86_64,windows-x86_64</excludeClassifiers>
                   <outputDirectory>${velocity.jars}</outputDirectory>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <!-- The libraries that are excluded above, with their native code only for Linux on x86-64 and AArch64. -->
+          <plugin>
+            <artifactId>maven-shade-plugin</artifactId>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>shade</goal>
+                </goals>
+                <configuration>
+                  <outputFile>${velocity.jars}/velocity-native-libraries-${project.version}.jar</outputFile>
+                  <createDependencyReducedPom>false</createDependencyReducedPom>
+                  <artifactSet>
+                    <includes>
+                      <include>*:rocksdbjni</include>
+                      <include>*:lz4-java</include>
+                      <include>*:snappy-java</include>
+                      <include>*:zstd-jni</include>
+                    </includes>
+                  </artifactSet>
+                  <filters>
+                    <filter>
+                      <artifact>*:*</artifact>
+                      <includes>
+                        <include>**/*.class</include>
+                        <include>librocksdbjni-linux64.so</include>
+                        <include>librocksdbjni-linux-aarch64.so</include>
+                        <include>**/linux/amd64/*</include>
+                        <include>**/linux/aarch64/*</include>
+                        <include>**/Linux/x86_64/*</include>
+                        <include>**/Linux/aarch64/*</include>
+                        <include>org/xerial/snappy/VERSION</include>
+                      </includes>
+                      <excludes>
+                        <exclude>**/module-info.class</exclude>
+                      </excludes>
+                    </filter>
+                  </filters>
                 </configuration>
               </execution>
             </executions>

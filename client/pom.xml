@@ -71,7 +71,6 @@
       <!-- Applications keep their own version of Netty, because the jar holds a relocated one. -->
       <plugin>
         <artifactId>maven-shade-plugin</artifactId>
-        <version>3.6.2</version>
         <executions>
           <execution>
             <goals>

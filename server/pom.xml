@@ -31,6 +31,12 @@
     </dependency>
     <dependency>
       <groupId>com.nivaro.velocity</groupId>
+      <artifactId>velocity-migration</artifactId>
+      <version>${project.version}</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.nivaro.velocity</groupId>
       <artifactId>velocity-client</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -52,6 +52,7 @@ class ArchitectureTest {
         "processor, protocol",
         "engine, protocol raft processor",
         "storage, protocol raft processor",
+        "migration, protocol raft processor storage",
         "server, protocol transport client raft processor engine storage",
         "cli, protocol client processor server testkit ingest kafka"
     })
@@ -80,7 +81,7 @@ class ArchitectureTest {
     void onlyTheMigrationUsesRocksDb() {
         noClasses()
                 .that()
-                .resideOutsideOfPackage(ROOT + ".storage.migration")
+                .resideOutsideOfPackage(ROOT + ".migration")
                 .should()
                 .dependOnClassesThat(resideInAnyPackage("org.rocksdb.."))
                 .check(CLASSES);

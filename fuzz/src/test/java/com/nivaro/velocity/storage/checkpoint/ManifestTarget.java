@@ -3,6 +3,7 @@ package com.nivaro.velocity.storage.checkpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.fuzz.FuzzTarget;
+import com.nivaro.velocity.migration.V010Manifest;
 import com.nivaro.velocity.processor.record.RecordGeneration;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -10,7 +11,6 @@ import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.storage.file.ChunkFile;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Pacer;
-import com.nivaro.velocity.storage.migration.ReleasedManifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,7 +55,7 @@ public final class ManifestTarget implements FuzzTarget {
 
     private void readManifest() {
         try {
-            if (ReleasedManifest.findIn(directory, 0) != null) {
+            if (V010Manifest.findIn(directory, 0) != null) {
                 return;
             }
             Manifest manifest = Manifest.readFrom(directory, 0);

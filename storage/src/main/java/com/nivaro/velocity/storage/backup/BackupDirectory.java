@@ -6,12 +6,12 @@ import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.storage.checkpoint.FileVerifier;
 import com.nivaro.velocity.storage.checkpoint.PartitionStore;
+import com.nivaro.velocity.storage.checkpoint.V010Migration;
 import com.nivaro.velocity.storage.file.ChunkFile;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.Pacer;
 import com.nivaro.velocity.storage.file.PrivateFiles;
-import com.nivaro.velocity.storage.migration.ReleasedManifest;
 import java.io.Closeable;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -170,7 +170,7 @@ public record BackupDirectory(Path root) {
     public void restoreCheckpoint(BackupCatalog catalog, int partition, PartitionStore store) throws IOException {
         Path source = getPartitionDirectory(partition);
         Path target = store.getTransfers().getIncomingDirectory();
-        Path records = Files.createDirectories(target.resolve(ReleasedManifest.DATABASE_NAME));
+        Path records = Files.createDirectories(target.resolve(V010Migration.DATABASE_NAME));
         for (BackupFile file : catalog.filesByPartition().get(partition)) {
             try (var output = new FileOutputStream(target.resolve(file.name()).toFile())) {
                 file.copyVerified(source, output);

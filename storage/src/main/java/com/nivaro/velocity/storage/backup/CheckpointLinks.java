@@ -1,7 +1,7 @@
 package com.nivaro.velocity.storage.backup;
 
+import com.nivaro.velocity.storage.checkpoint.V010Migration;
 import com.nivaro.velocity.storage.file.Directories;
-import com.nivaro.velocity.storage.migration.ReleasedManifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +13,7 @@ record CheckpointLinks(Path directory) implements AutoCloseable {
     static CheckpointLinks createLinks(Path partitionDirectory, Map<String, String> storedNames) throws IOException {
         var links = new CheckpointLinks(Files.createTempDirectory("velocity-checkpoint-"));
         try {
-            Files.createDirectory(links.directory.resolve(ReleasedManifest.DATABASE_NAME));
+            Files.createDirectory(links.directory.resolve(V010Migration.DATABASE_NAME));
             for (Map.Entry<String, String> name : storedNames.entrySet()) {
                 Files.createSymbolicLink(
                         links.directory.resolve(name.getKey()),

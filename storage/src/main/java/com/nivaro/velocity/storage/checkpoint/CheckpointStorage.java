@@ -68,7 +68,7 @@ public final class CheckpointStorage implements AutoCloseable {
         var mergePacer = scheduler.createPacer(writeRate / 8, writeRate / 2);
         context = new StoreContext(
                 new HistoryResources(options.history(), writePacer, mergePacer, random),
-                new StoreMigrator(options, () -> directory.toFile().getUsableSpace()),
+                options,
                 writePacer,
                 scheduler.createPacer(transferRate / 8, transferRate),
                 fileDeleter,

@@ -4,13 +4,13 @@ import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.storage.checkpoint.Manifest.WindowSegment;
 import com.nivaro.velocity.storage.file.ChunkFile;
 import com.nivaro.velocity.storage.file.Pacer;
-import com.nivaro.velocity.storage.migration.ReleasedManifest;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Checks a directory that holds a copy of a checkpoint, of this release or of 0.1.0, without changing it. */
 public final class FileVerifier {
@@ -22,9 +22,8 @@ public final class FileVerifier {
      */
     public static void verifyFiles(Path directory, int partition, Predicate<String> fileNames, Pacer pacer)
             throws IOException {
-        ReleasedManifest released = ReleasedManifest.findIn(directory, partition);
-        if (released != null) {
-            released.verifyFiles(directory, fileNames);
+        if (Manifest.isV010Format(directory)) {
+            V010MigrationLoader.MIGRATION.verifyFiles(directory, partition, fileNames);
             return;
         }
         Manifest manifest = Manifest.readFrom(directory, partition);
@@ -39,20 +38,21 @@ public final class FileVerifier {
 
     /** Returns the log index of the checkpoint of {@code partition} in {@code directory}. */
     public static long readLogIndex(Path directory, int partition) throws IOException {
-        ReleasedManifest released = ReleasedManifest.findIn(directory, partition);
-        return released != null
-                ? released.getIndex()
-                : Manifest.readFrom(directory, partition).getIndex();
+        RecoveryPoint point = findRecoveryPoint(directory, partition);
+        return point == null ? -1 : point.index();
     }
 
     /** Returns the last log entry that the checkpoint of {@code partition} in {@code directory} covers. */
     public static RecoveryPoint readRecoveryPoint(Path directory, int partition) throws IOException {
-        ReleasedManifest released = ReleasedManifest.findIn(directory, partition);
-        if (released != null) {
-            return Objects.requireNonNullElse(released.point(), RecoveryPoint.EMPTY);
+        return Objects.requireNonNullElse(findRecoveryPoint(directory, partition), RecoveryPoint.EMPTY);
+    }
+
+    private static @Nullable RecoveryPoint findRecoveryPoint(Path directory, int partition) throws IOException {
+        if (Manifest.isV010Format(directory)) {
+            return V010MigrationLoader.MIGRATION.readRecoveryPoint(directory, partition);
         }
         StoredCheckpoint checkpoint = Manifest.readFrom(directory, partition).checkpoint();
-        return checkpoint == null ? RecoveryPoint.EMPTY : checkpoint.point();
+        return checkpoint == null ? null : checkpoint.point();
     }
 
     static void verifyChunks(Path path, Pacer pacer) throws IOException {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param storeNumber names the directory that holds all other files
  * @param sequence the number of checkpoints so far; each one names its window segment after it
  */
-record Manifest(
+public record Manifest(
         int partition,
         long storeNumber,
         long sequence,
@@ -32,11 +32,13 @@ record Manifest(
         @Nullable StoredCheckpoint checkpoint) {
     static final String FILE_NAME = "manifest";
 
-    /** Covers every file that the manifest refers to. {@link ReleasedManifest} reads version 1. */
+    /** Covers every file that the manifest refers to. {@link V010Migration} reads version 1. */
     private static final int FORMAT_VERSION = 2;
 
-    record WindowSegment(long sequence, long expiryTime, long byteCount) {
-        static String formatFileName(long sequence) {
+    private static final int V010_FORMAT_VERSION = 1;
+
+    public record WindowSegment(long sequence, long expiryTime, long byteCount) {
+        public static String formatFileName(long sequence) {
             return "window-" + sequence;
         }
 
@@ -49,7 +51,7 @@ record Manifest(
         return new Manifest(partition, 1, 0, List.of(), history, null);
     }
 
-    Manifest withStoreNumber(long number) {
+    public Manifest withStoreNumber(long number) {
         return new Manifest(partition, number, sequence, windowSegments, history, checkpoint);
     }
 
@@ -101,12 +103,23 @@ record Manifest(
         Directories.renameDurably(temporaryPath, directory.resolve(FILE_NAME));
     }
 
+    /** Returns whether release 0.1.0 wrote the manifest in {@code directory}. */
+    static boolean isV010Format(Path directory) throws IOException {
+        ByteReader in = readContent(directory);
+        return in.getRemaining() >= Integer.BYTES && in.readInt() == V010_FORMAT_VERSION;
+    }
+
+    /** Returns the verified bytes of the manifest in {@code directory}, of any format version. */
+    public static ByteReader readContent(Path directory) throws IOException {
+        var content = new ByteWriter();
+        ChunkFile.readChunks(directory.resolve(FILE_NAME), content::writeBytes);
+        return new ByteReader(content.getArray(), 0, content.getSize());
+    }
+
     /** An unknown version or another partition's manifest is an error but not damage, so nothing is reset. */
     static Manifest readFrom(Path directory, int expectedPartition) throws IOException {
         Path path = directory.resolve(FILE_NAME);
-        var content = new ByteWriter();
-        ChunkFile.readChunks(path, content::writeBytes);
-        var in = new ByteReader(content.getArray(), 0, content.getSize());
+        ByteReader in = readContent(directory);
         try {
             int version = in.readInt();
             if (version != FORMAT_VERSION) {

@@ -10,16 +10,16 @@ import java.util.HashSet;
 import java.util.Set;
 
 /** The layout of one partition's directory, as given in {@code docs/internals/storage.md}. */
-record PartitionPaths(Path root) {
+public record PartitionPaths(Path root) {
     private static final String STORE_PREFIX = "store-";
     private static final String INCOMING_NAME = "incoming";
     private static final String DAMAGE_MARKER_NAME = "damaged";
 
-    Path getStore(long storeNumber) {
+    public Path getStore(long storeNumber) {
         return root.resolve(STORE_PREFIX + storeNumber);
     }
 
-    Path getIncoming() {
+    public Path getIncoming() {
         return root.resolve(INCOMING_NAME);
     }
 
@@ -40,7 +40,7 @@ record PartitionPaths(Path root) {
     }
 
     /** Deletes what an earlier process left behind, except for the files of an interrupted incoming transfer. */
-    void deleteObsoleteFiles(long storeNumber) throws IOException {
+    public void deleteObsoleteFiles(long storeNumber) throws IOException {
         Set<String> retainedNames = new HashSet<>(
                 Set.of(Manifest.FILE_NAME, STORE_PREFIX + storeNumber, INCOMING_NAME, DAMAGE_MARKER_NAME));
         Arrays.stream(ReplicaFlag.values()).map(ReplicaFlagFiles::getFileName).forEach(retainedNames::add);

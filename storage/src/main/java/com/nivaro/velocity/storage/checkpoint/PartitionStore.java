@@ -36,7 +36,13 @@ public final class PartitionStore implements CheckpointContent, AutoCloseable {
         this.paths = paths;
         this.wasDamaged = wasDamaged;
         writePacer = context.writePacer();
-        context.migrator().migrateIfV010(partition, paths, writePacer);
+        if (Manifest.isV010Format(paths.root())) {
+            // Replacing the manifest is the only change to what release 0.1.0 would open, so a crash before it loses
+            // nothing.
+            V010MigrationLoader.MIGRATION
+                    .migrateOwnStore(partition, paths, context.options())
+                    .writeTo(paths.root(), writePacer);
+        }
         damageRecord = new DamageRecord(partition, paths);
         files = new CommittedFiles(partition, paths, context, damageRecord);
         snapshots = new StoreSnapshots(paths, context, files);

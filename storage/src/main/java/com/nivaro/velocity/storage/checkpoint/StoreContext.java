@@ -7,7 +7,7 @@ import java.util.random.RandomGenerator;
 /** What the partition stores of one node share. */
 record StoreContext(
         HistoryResources history,
-        StoreMigrator migrator,
+        CheckpointOptions options,
         Pacer writePacer,
         Pacer transferPacer,
         DeferredFileDeleter fileDeleter,

@@ -4,7 +4,6 @@ import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.DiskReserve;
 import com.nivaro.velocity.storage.file.IoErrorKind;
 import com.nivaro.velocity.storage.file.Pacer;
-import com.nivaro.velocity.storage.migration.ReleasedManifest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -160,9 +159,9 @@ public final class StoreTransfers {
     /** Makes the incoming files the store {@code storeNumber}, and returns its manifest. */
     private Manifest moveIncoming(long storeNumber) throws IOException {
         Path incoming = paths.getIncoming();
-        ReleasedManifest released = ReleasedManifest.findIn(incoming, partition);
-        if (released != null) {
-            Manifest migrated = context.migrator().migrateStore(released, incoming, paths, storeNumber);
+        if (Manifest.isV010Format(incoming)) {
+            Manifest migrated =
+                    V010MigrationLoader.MIGRATION.migrateIncoming(partition, paths, storeNumber, context.options());
             Directories.deleteRecursively(incoming);
             return migrated;
         }

@@ -9,7 +9,6 @@ import com.nivaro.velocity.storage.file.DirectOutputStream;
 import com.nivaro.velocity.storage.file.IoErrorKind;
 import com.nivaro.velocity.storage.file.Pacer;
 import com.nivaro.velocity.storage.file.PrivateFiles;
-import com.nivaro.velocity.storage.migration.ReleasedManifest;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,7 +20,7 @@ import java.util.regex.Pattern;
 public record TransferFile(String name, long byteCount) {
     /** The subdirectory is that of backups of release 0.1.0. */
     private static final Pattern VALID_NAME =
-            Pattern.compile("[a-z][a-z0-9-]{0,63}|" + ReleasedManifest.DATABASE_NAME + "/\\w[\\w.-]{0,63}");
+            Pattern.compile("[a-z][a-z0-9-]{0,63}|" + V010Migration.DATABASE_NAME + "/\\w[\\w.-]{0,63}");
 
     private static final long MAX_BYTE_COUNT = 1L << 42;
 

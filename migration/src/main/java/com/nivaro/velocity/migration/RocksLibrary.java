@@ -1,4 +1,4 @@
-package com.nivaro.velocity.storage.migration;
+package com.nivaro.velocity.migration;
 
 import com.nivaro.velocity.storage.file.Directories;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package com.nivaro.velocity.storage.migration;
+package com.nivaro.velocity.migration;
 
 import com.nivaro.velocity.storage.file.Directories;
 import java.io.IOException;
@@ -91,7 +91,7 @@ final class OffsetSorter implements AutoCloseable {
         }
     }
 
-    void readRecords(ReleasedDatabase.RecordConsumer consumer) throws IOException {
+    void readRecords(V010Database.RecordConsumer consumer) throws IOException {
         try (var flushOptions = new FlushOptions();
                 var readOptions = new ReadOptions()) {
             writeBatch();

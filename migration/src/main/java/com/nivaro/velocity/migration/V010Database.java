@@ -1,6 +1,7 @@
-package com.nivaro.velocity.storage.migration;
+package com.nivaro.velocity.migration;
 
 import com.nivaro.velocity.protocol.codec.LittleEndian;
+import com.nivaro.velocity.storage.checkpoint.V010Migration;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.IoErrorKind;
 import java.io.IOException;
@@ -21,7 +22,7 @@ import org.rocksdb.SstFileReader;
 import org.rocksdb.Status;
 
 /** The RocksDB database of a store of release 0.1.0. */
-final class ReleasedDatabase implements AutoCloseable {
+final class V010Database implements AutoCloseable {
     /** Every ingested file stored its checkpoint's sequence under this key, which reveals a lost ingestion. */
     private static final byte[] SEQUENCE_KEY = {};
 
@@ -34,7 +35,7 @@ final class ReleasedDatabase implements AutoCloseable {
         void acceptRecord(byte[] key, byte[] value) throws IOException;
     }
 
-    private ReleasedDatabase(Path storeDirectory, boolean isReadOnly) throws IOException {
+    private V010Database(Path storeDirectory, boolean isReadOnly) throws IOException {
         RocksLibrary.loadLibrary();
         options = new Options()
                 .setCompactionStyle(CompactionStyle.UNIVERSAL)
@@ -46,7 +47,7 @@ final class ReleasedDatabase implements AutoCloseable {
                 .setKeepLogFileNum(2);
         // With the filters and indexes in the default cache, memory does not grow with the records.
         options.setTableFormatConfig(new BlockBasedTableConfig().setCacheIndexAndFilterBlocks(true));
-        String path = storeDirectory.resolve(ReleasedManifest.DATABASE_NAME).toString();
+        String path = storeDirectory.resolve(V010Migration.DATABASE_NAME).toString();
         try {
             database = isReadOnly ? RocksDB.openReadOnly(options, path) : RocksDB.open(options, path);
         } catch (RocksDBException cause) {
@@ -56,11 +57,11 @@ final class ReleasedDatabase implements AutoCloseable {
     }
 
     /** Opens a store as release 0.1.0 did, which ingests the records of a checkpoint that a crash has interrupted. */
-    static ReleasedDatabase openStore(Path storeDirectory, long recordSequence) throws IOException {
+    static V010Database openStore(Path storeDirectory, long recordSequence) throws IOException {
         Path pendingFile = storeDirectory.resolve("records-" + recordSequence + ".sst");
         if (Files.exists(pendingFile)) {
             requireCurrentFile(storeDirectory);
-            try (var store = new ReleasedDatabase(storeDirectory, false);
+            try (var store = new V010Database(storeDirectory, false);
                     var ingestOptions = new IngestExternalFileOptions()) {
                 if (store.readSequence() < recordSequence) {
                     store.database.ingestExternalFile(
@@ -75,9 +76,9 @@ final class ReleasedDatabase implements AutoCloseable {
     }
 
     /** Opens the database without changing it, which verifies its file list and the presence of every table. */
-    static ReleasedDatabase openCopy(Path storeDirectory, long recordSequence) throws IOException {
+    static V010Database openCopy(Path storeDirectory, long recordSequence) throws IOException {
         requireCurrentFile(storeDirectory);
-        var copy = new ReleasedDatabase(storeDirectory, true);
+        var copy = new V010Database(storeDirectory, true);
         try {
             // RocksDB takes damage at the end of a MANIFEST for an interrupted write, and opens an earlier state.
             long sequence = copy.readSequence();
@@ -145,7 +146,7 @@ final class ReleasedDatabase implements AutoCloseable {
 
     /** {@code CURRENT} has no checksum, and RocksDB reports its absence as a wrong argument. */
     private static void requireCurrentFile(Path storeDirectory) throws IOException {
-        Path path = storeDirectory.resolve(ReleasedManifest.DATABASE_NAME).resolve("CURRENT");
+        Path path = storeDirectory.resolve(V010Migration.DATABASE_NAME).resolve("CURRENT");
         String content = Files.isRegularFile(path) ? Files.readString(path, StandardCharsets.ISO_8859_1) : "";
         if (!content.matches("MANIFEST-\\d+\n") || !Files.exists(path.resolveSibling(content.strip()))) {
             throw new DamagedStoreException(path + " is missing or names no MANIFEST");

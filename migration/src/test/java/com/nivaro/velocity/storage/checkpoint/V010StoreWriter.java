@@ -21,10 +21,10 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
 
 /** Writes a partition's directory as release 0.1.0 did, with the content of a {@link StoreFixture}. */
-final class ReleasedStoreWriter {
+final class V010StoreWriter {
     private static final Pacer UNPACED = new Pacer(Long.MAX_VALUE);
 
-    private ReleasedStoreWriter() {}
+    private V010StoreWriter() {}
 
     /** The records of the last checkpoint are not yet ingested, as after a crash. */
     static void writePartition(Path root, int recordCount, long lastIndex) throws IOException, RocksDBException {

@@ -1,4 +1,4 @@
-package com.nivaro.velocity.storage.migration;
+package com.nivaro.velocity.migration;
 
 import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.RecordExpiry;
@@ -21,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Copies the records of a store of release 0.1.0 into a new history store, in the order of their log offsets. */
-public final class RecordConverter {
+final class RecordConverter {
     private static final Logger LOGGER = LoggerFactory.getLogger(RecordConverter.class);
     private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int PROGRESS_CHECK_RECORD_COUNT = 1 << 16;
@@ -31,7 +31,7 @@ public final class RecordConverter {
 
     private static final String SORT_DIRECTORY_NAME = "sort";
 
-    private final ReleasedManifest manifest;
+    private final V010Manifest manifest;
     private final Path source;
     private final Path target;
     private final ByteWriter batch = new ByteWriter();
@@ -42,18 +42,18 @@ public final class RecordConverter {
     private long estimatedCount;
 
     /** {@code source} and the empty {@code target} are store directories. */
-    public RecordConverter(ReleasedManifest manifest, Path source, Path target) {
+    RecordConverter(V010Manifest manifest, Path source, Path target) {
         this.manifest = manifest;
         this.source = source;
         this.target = target;
     }
 
     /** Returns the state of the new store, whose files are synced. Only damage of the source is reported as damage. */
-    public HistoryState convertRecords(HistoryState emptyState, HistoryResources resources) throws IOException {
+    HistoryState convertRecords(HistoryState emptyState, HistoryResources resources) throws IOException {
         if (manifest.recordSequence() == 0) {
             return emptyState;
         }
-        try (ReleasedDatabase database = ReleasedDatabase.openStore(source, manifest.recordSequence());
+        try (V010Database database = V010Database.openStore(source, manifest.recordSequence());
                 var sorter = new OffsetSorter(target.resolve(SORT_DIRECTORY_NAME));
                 var store = new HistoryStore(target, emptyState, resources)) {
             estimatedCount = database.estimateRecordCount();

@@ -1,9 +1,9 @@
-package com.nivaro.velocity.storage.migration;
+package com.nivaro.velocity.migration;
 
 import com.nivaro.velocity.protocol.codec.ByteReader;
-import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
+import com.nivaro.velocity.storage.checkpoint.Manifest;
 import com.nivaro.velocity.storage.file.ChunkFile;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param filterFileNames the files of the key filter, which a migration does not need
  * @param point null if there is no checkpoint
  */
-public record ReleasedManifest(
+public record V010Manifest(
         int partition,
         long storeNumber,
         long sequence,
@@ -34,25 +34,20 @@ public record ReleasedManifest(
         List<String> filterFileNames,
         @Nullable RecoveryPoint point,
         byte[] metadata) {
-    /** The subdirectory of a store that holds its RocksDB database. */
-    public static final String DATABASE_NAME = "records";
-
     private static final int FORMAT_VERSION = 1;
     private static final Pattern TABLE_NAME = Pattern.compile(".*\\.sst");
 
     public record WindowSegment(long sequence, long expiryTime) {}
 
     /** Returns the manifest in {@code directory}, or null if it has another format version. */
-    public static @Nullable ReleasedManifest findIn(Path directory, int expectedPartition) throws IOException {
+    public static @Nullable V010Manifest findIn(Path directory, int expectedPartition) throws IOException {
         Path path = directory.resolve("manifest");
-        var content = new ByteWriter();
-        ChunkFile.readChunks(path, content::writeBytes);
-        var in = new ByteReader(content.getArray(), 0, content.getSize());
+        ByteReader in = Manifest.readContent(directory);
         try {
             if (in.readInt() != FORMAT_VERSION) {
                 return null;
             }
-            ReleasedManifest manifest = decode(in);
+            V010Manifest manifest = decode(in);
             if (manifest.partition != expectedPartition) {
                 throw new IOException(
                         "%s has partition=%s, expected %s".formatted(path, manifest.partition, expectedPartition));
@@ -64,7 +59,7 @@ public record ReleasedManifest(
     }
 
     /** Gives ASCII digits to the names below {@code root} that have those of a default locale, such as Persian. */
-    public static void normalizeFileNames(Path root) throws IOException {
+    static void normalizeFileNames(Path root) throws IOException {
         try (Stream<Path> paths = Files.walk(root)) {
             for (Path path : paths.toList()) {
                 Path normalizedPath = LocalizedNames.normalizeDigits(path);
@@ -75,20 +70,15 @@ public record ReleasedManifest(
         }
     }
 
-    /** Returns the log index of the checkpoint, or -1 if there is none. */
-    public long getIndex() {
-        return point == null ? -1 : point.index();
-    }
-
     /** Returns the size of the record files in the store directory {@code directory}. */
-    public long measureRecordBytes(Path directory) throws IOException {
+    long measureRecordBytes(Path directory) throws IOException {
         return listTables(directory).stream()
                 .mapToLong(table -> table.toFile().length())
                 .sum();
     }
 
     /** Checks that a copy of the checkpoint can be opened, and reads the files whose names {@code fileNames} accepts. */
-    public void verifyFiles(Path directory, Predicate<String> fileNames) throws IOException {
+    void verifyFiles(Path directory, Predicate<String> fileNames) throws IOException {
         List<String> names = new ArrayList<>(filterFileNames);
         windowSegments.forEach(segment -> names.add("window-" + segment.sequence));
         for (String name : names) {
@@ -96,10 +86,10 @@ public record ReleasedManifest(
                 ChunkFile.readChunks(directory.resolve(name), _ -> {});
             }
         }
-        ReleasedDatabase.openCopy(directory, recordSequence).close();
+        V010Database.openCopy(directory, recordSequence).close();
         for (Path table : listTables(directory)) {
             if (fileNames.test(directory.relativize(table).toString())) {
-                ReleasedDatabase.verifyTable(table);
+                V010Database.verifyTable(table);
             }
         }
     }
@@ -114,7 +104,7 @@ public record ReleasedManifest(
         }
     }
 
-    private static ReleasedManifest decode(ByteReader in) {
+    private static V010Manifest decode(ByteReader in) {
         int partition = in.readVarInt();
         long storeNumber = in.readVarLong();
         long sequence = in.readVarLong();
@@ -140,7 +130,7 @@ public record ReleasedManifest(
             in.readLong();
         }
         in.requireEnd();
-        return new ReleasedManifest(
+        return new V010Manifest(
                 partition, storeNumber, sequence, recordSequence, windowSegments, filterFileNames, point, metadata);
     }
 }

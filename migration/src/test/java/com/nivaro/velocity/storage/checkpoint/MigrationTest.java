@@ -3,6 +3,8 @@ package com.nivaro.velocity.storage.checkpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.nivaro.velocity.migration.StoreMigrator;
+import com.nivaro.velocity.migration.V010Manifest;
 import com.nivaro.velocity.processor.format.DecisionBody;
 import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.format.RecordKeys;
@@ -10,7 +12,6 @@ import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
-import com.nivaro.velocity.storage.migration.ReleasedManifest;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -46,7 +47,7 @@ class MigrationTest {
 
     @Test
     void convertsEveryRecordAndScansEventsByOffset() throws Exception {
-        ReleasedStoreWriter.writePartition(directory.resolve("partition-0"), RECORD_COUNT, LAST_INDEX);
+        V010StoreWriter.writePartition(directory.resolve("partition-0"), RECORD_COUNT, LAST_INDEX);
 
         try (var fixture = new StoreFixture(directory, RECORD_COUNT)) {
             assertMigrated(fixture);
@@ -70,7 +71,7 @@ class MigrationTest {
                 Map.entry(RecordKeys.createOutcomeKey(new byte[] {1 << 2, 'k'}, 0, 2), keyedOutcome),
                 Map.entry(RecordKeys.createBindingKey(new byte[] {1 << 2, 'k'}, 0, 2), new byte[] {1, 2}),
                 Map.entry(RecordKeys.createFeedKey(1, 0), createGuardedOutcome(1, 1)));
-        ReleasedStoreWriter.writePartition(directory.resolve("partition-0"), 1, 1, records);
+        V010StoreWriter.writePartition(directory.resolve("partition-0"), 1, 1, records);
         // The latest time that the event of the first outcome can have.
         long maxEventTime = 1 + Limits.MAX_FUTURE_MILLIS;
 
@@ -92,12 +93,12 @@ class MigrationTest {
     @Test
     void refusesToStartWithoutEnoughDiskSpaceAndLosesNothing() throws Exception {
         Path root = directory.resolve("partition-0");
-        ReleasedStoreWriter.writePartition(root, RECORD_COUNT, LAST_INDEX);
-        var migrator = new StoreMigrator(CheckpointOptions.createUnpaced(1), () -> 1L << 20);
+        V010StoreWriter.writePartition(root, RECORD_COUNT, LAST_INDEX);
+        var migrator = new StoreMigrator(_ -> 1L << 20);
 
         assertThatIOException()
-                .isThrownBy(() -> migrator.migrateStore(
-                        ReleasedManifest.findIn(root, 0), root.resolve("store-1"), new PartitionPaths(root), 2))
+                .isThrownBy(
+                        () -> migrator.migrateOwnStore(0, new PartitionPaths(root), CheckpointOptions.createUnpaced(1)))
                 .isNotInstanceOf(DamagedStoreException.class)
                 .withMessageContaining("needs 2 MiB of free disk, but there are 1 MiB");
 
@@ -110,7 +111,7 @@ class MigrationTest {
     @ValueSource(strings = {"\\d+\\.sst", "records-4\\.sst", "CURRENT"})
     void setsADamagedStoreAsideInsteadOfConvertingPartOfIt(String nameRegex) throws Exception {
         Path root = directory.resolve("partition-0");
-        ReleasedStoreWriter.writePartition(root, RECORD_COUNT, LAST_INDEX);
+        V010StoreWriter.writePartition(root, RECORD_COUNT, LAST_INDEX);
         Path file = StoreFixture.findFiles(root, nameRegex).getFirst();
         StoreFixture.flipByte(file, Files.size(file) / 3);
 
@@ -123,7 +124,7 @@ class MigrationTest {
     @Test
     void convertsTheRecordsAndReportsDamageIfOnlyAWindowSegmentIsDamaged() throws Exception {
         Path root = directory.resolve("partition-0");
-        ReleasedStoreWriter.writePartition(root, RECORD_COUNT, LAST_INDEX);
+        V010StoreWriter.writePartition(root, RECORD_COUNT, LAST_INDEX);
         Path file = StoreFixture.findFiles(root, "window-3").getFirst();
         StoreFixture.flipByte(file, Files.size(file) / 3);
 
@@ -141,13 +142,13 @@ class MigrationTest {
     void losesNothingToAKillAtAnyStep() throws Exception {
         int recordCount = 100_000;
         Path root = directory.resolve("partition-0");
-        ReleasedStoreWriter.writePartition(root, recordCount, LAST_INDEX);
+        V010StoreWriter.writePartition(root, recordCount, LAST_INDEX);
         List<Callable<Boolean>> steps = new ArrayList<>();
         steps.add(() -> !Files.exists(root.resolve("store-1/records-4.sst")));
         for (String regex : List.of("sort/CURRENT", "sort/.*\\.sst", "segment-.*", "index-.*", "window-.*")) {
             steps.add(() -> hasFile(root.resolve("store-2").toFile(), "", regex));
         }
-        steps.add(() -> Files.exists(root.resolve("manifest.tmp")) || ReleasedManifest.findIn(root, 0) == null);
+        steps.add(() -> Files.exists(root.resolve("manifest.tmp")) || V010Manifest.findIn(root, 0) == null);
         steps.add(() -> !Files.exists(root.resolve("store-1/records/CURRENT")));
         for (Callable<Boolean> hasReachedStep : steps) {
             Process process = StoreFixture.createProcess(MigrationTest.class, directory)
