@@ -15,3 +15,18 @@ Two simpler rules were rejected, because each would store shifted values:
 - Dropping an extra empty cell if all rows have one. `e1,c1,12,50,` under `id,card,amount,note` is also an unquoted decimal comma before an empty note, in every row.
 
 The cost is one option. A header or a total that is a valid row cannot be detected, so its two expected failures became `takesEveryValidRowAsDeclaredAlsoIfItCouldBeAHeaderOrATotal`.
+
+## Files as people save them
+
+About 260 generated variants of CSV, JSON Lines, schema, node, credentials and Kafka properties files were then read, each with one change such as line endings, quotes or a spreadsheet's formats.
+No event was misread. These were silent, or had a message that did not name the cause:
+
+| Input | Now |
+|---|---|
+| `group.id="fraud"`, which names another group than `fraud` | The connector logs the names of quoted values. A refusal would strand a group that has used that name |
+| `--decimals` twice for one field, of which the last won | Refused |
+| A caller's credential file with a byte order mark | Read |
+| An amount with an exponent or full-width digits, and a spreadsheet's count of days as a time | The message names that |
+| A quoted number in a node's configuration, and a no-break space in YAML | The message names that |
+
+A byte order mark in `secret_file` stays part of the secret, because removing it would change the hash of every stored key.

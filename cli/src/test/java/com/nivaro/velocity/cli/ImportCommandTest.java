@@ -153,6 +153,9 @@ final class ImportCommandTest {
         assertThat(importText("timestamp," + HEADER, UTF_8, "").getError()).contains("[timestamp]");
         assertThat(importText("[{\"id\": 1}]", UTF_8, "").getError()).contains("JSON array");
         assertThat(importText(HEADER, UTF_16LE, "").getError()).contains("--encoding");
+        assertThat(importText(HEADER, UTF_8, " --decimals amount=2 --decimals amount=0")
+                        .getError())
+                .contains("--decimals names 'amount' twice");
         assertThat(importText(HEADER + "u1,c,m,1\nu2,c,\"m,1\nu3,c,m,1\n", UTF_8, "")
                         .getError())
                 .contains("after line 2", "unclosed quote", "1 applied");

@@ -3,6 +3,7 @@ package com.nivaro.velocity.client;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.Hashes;
+import com.nivaro.velocity.protocol.input.StrictText;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -39,9 +40,10 @@ public final class Credential {
 
     public static Credential fromFile(Path file) {
         try {
-            return parse(Files.readString(file), "the content of " + file);
+            return parse(StrictText.removeByteOrderMark(Files.readString(file)), "the content of " + file);
         } catch (IOException exception) {
-            throw new UncheckedIOException("cannot read the credential file " + file, exception);
+            throw new UncheckedIOException(
+                    "cannot read the credential file %s as UTF-8 text".formatted(file), exception);
         }
     }
 

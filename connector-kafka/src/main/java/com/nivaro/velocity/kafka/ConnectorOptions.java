@@ -83,6 +83,15 @@ public record ConnectorOptions(
                 .toList();
     }
 
+    /** Returns the names whose value is enclosed in quotes, which a properties file takes for part of it. */
+    List<String> listQuotedProperties() {
+        return clientProperties.entrySet().stream()
+                .filter(property -> property.getValue().strip().matches("\".*\"|'.*'"))
+                .map(Map.Entry::getKey)
+                .sorted()
+                .toList();
+    }
+
     Map<String, Object> createConsumerConfig() {
         Map<String, Object> config = createClientConfig();
         // With "earliest", the consumer would skip deleted records silently; ConsumerPositions makes every seek.

@@ -26,11 +26,8 @@ public record KafkaConnector(ConnectorOptions options, RecordMapping mapping, Co
     /** Runs on the calling thread until {@code isStopRequested}, and returns after the last offset commit. */
     public IngestCounts runConnector(VelocityClient client, BooleanSupplier isStopRequested)
             throws IOException, InterruptedException {
-        List<String> unknownProperties = options.listUnknownProperties();
-        if (!unknownProperties.isEmpty()) {
-            log.writeLine("Kafka's clients do not know the properties %s of --kafka-properties; check their spelling"
-                    .formatted(unknownProperties));
-        }
+        logProperties(options.listUnknownProperties(), "are unknown to Kafka's clients; check their spelling");
+        logProperties(options.listQuotedProperties(), "have quotes, which are part of their values");
         try {
             Admin admin = Admin.create(options.createClientConfig());
             try {
@@ -80,6 +77,12 @@ public record KafkaConnector(ConnectorOptions options, RecordMapping mapping, Co
             } finally {
                 loop.prepareClose();
             }
+        }
+    }
+
+    private void logProperties(List<String> names, String problem) {
+        if (!names.isEmpty()) {
+            log.writeLine("the properties %s of --kafka-properties %s".formatted(names, problem));
         }
     }
 

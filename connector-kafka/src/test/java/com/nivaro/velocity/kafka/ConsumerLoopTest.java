@@ -1252,6 +1252,13 @@ final class ConsumerLoopTest {
     }
 
     @Test
+    void listsThePropertiesWhoseQuotesBecomePartOfTheValue() {
+        Map<String, String> properties =
+                Map.of("group.id", "\"fraud\" ", "client.id", "'a'", "sasl.jaas.config", "Module required name=\"a\";");
+        assertThat(createOptions(properties).listQuotedProperties()).containsExactly("client.id", "group.id");
+    }
+
+    @Test
     void overridesTheResetPolicyAndThePollSize() {
         assertThat(createOptions(Map.of("auto.offset.reset", "earliest", "max.poll.records", "2000"))
                         .createConsumerConfig())

@@ -23,6 +23,7 @@ public record IntegerFormat(Map<String, Integer> decimalsByName, char decimalSep
     private static final Pattern NUMBER = Pattern.compile("[.,]?[0-9](.*[0-9])?");
 
     private static final Pattern CURRENCY_SYMBOL = Pattern.compile("(US|CA|AU|NZ|HK|SG|MX|NT|[ACRS])\\$|\\p{Sc}");
+    private static final Pattern EXPONENT = Pattern.compile("[0-9][Ee][-+]?[0-9]");
     private static final Pattern SPACE = Pattern.compile("\\h");
 
     /** By the text around the number, which 0 replaces. Accountants write a negative amount in parentheses. */
@@ -75,6 +76,9 @@ public record IntegerFormat(Map<String, Integer> decimalsByName, char decimalSep
             throw createInputError(name
                     + " has the symbol of a minor unit, but --decimals reads major units; write 0.50 for 50 cents");
         }
+        if (text.chars().anyMatch(character -> character > '9' && Character.isDigit(character))) {
+            throw createInputError(name + " has digits other than 0 to 9; convert them");
+        }
         Matcher number = NUMBER.matcher(text);
         if (!number.find()) {
             throw createInputError(name + " has no digit; if it means an absent value, list it in --null-values");
@@ -82,6 +86,9 @@ public record IntegerFormat(Map<String, Integer> decimalsByName, char decimalSep
         int sign = parseSign(name, text.substring(0, number.start()) + "0" + text.substring(number.end()));
         Matcher amount = (decimalSeparator == '.' ? POINT_AMOUNT : COMMA_AMOUNT).matcher(number.group());
         if (!amount.matches()) {
+            if (EXPONENT.matcher(text).find()) {
+                throw createInputError(name + " has an exponent, which can hide digits; export it with all of them");
+            }
             throw createInputError("%s is not an amount with the decimal separator '%s'; check --decimal-separator"
                     .formatted(name, decimalSeparator));
         }

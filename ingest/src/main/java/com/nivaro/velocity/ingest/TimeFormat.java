@@ -129,9 +129,9 @@ public record TimeFormat(
         }
         long millis = exactMillis.longValue();
         if (epochUnit == null && millis < MIN_PLAUSIBLE_MILLIS) {
-            throw createInputError(
-                    label
-                            + " is before 1973 as epoch milliseconds; set --time-unit s if it is in seconds, or --time-format yyyyMMdd for a date");
+            throw createInputError(label
+                    + " is before 1973 as epoch milliseconds; set --time-unit s if it is in seconds, or --time-format yyyyMMdd for a date;"
+                    + " export a spreadsheet's count of days, such as 46328, as a date");
         }
         // A date of birth or of expiry is a midnight. Anything else so far from today is in another unit.
         if (!PlausibleTimes.isEventTime(millis)

@@ -44,6 +44,8 @@ final class IntegerFormatTest {
                 "5K$|currency code",
                 "Rs.50|currency code",
                 "-|no digit",
+                "２５.00|digits other than 0 to 9",
+                "1.2E+06|exponent",
                 "5,00|decimal separator",
                 "1.250|decimal places",
                 "0.125|decimal places"

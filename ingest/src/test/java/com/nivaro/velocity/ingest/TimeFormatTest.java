@@ -67,6 +67,8 @@ final class TimeFormatTest {
         "20261103060000,,, --time-format",
         "20261103000000,,, --time-format",
         "20261102, S,, --time-format",
+        "46328,,, spreadsheet",
+        "46328.3958,,, spreadsheet",
         "1.79361E+12,,, all its digits",
         "11/02/2026 09:30,,, ISO 8601",
         "2026-11-02T09,,, ISO 8601",

@@ -1,10 +1,10 @@
 package com.nivaro.velocity.cli.common;
 
 import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.server.config.TextFiles;
 import com.nivaro.velocity.testkit.cluster.ClusterSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,7 @@ public final class ClusterShapeOptions {
     public ClusterSettings getSettings() {
         if (schemaFile != null) {
             try {
-                Schema.parse(Files.readString(schemaFile), schemaFile.toString());
+                Schema.parse(TextFiles.readText(schemaFile), schemaFile.toString());
             } catch (IOException exception) {
                 throw new UncheckedIOException(exception);
             }

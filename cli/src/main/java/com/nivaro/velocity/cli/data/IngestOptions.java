@@ -3,7 +3,9 @@ package com.nivaro.velocity.cli.data;
 import com.nivaro.velocity.ingest.EventFormat;
 import com.nivaro.velocity.ingest.IntegerFormat;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -22,7 +24,7 @@ final class IngestOptions {
             names = "--decimals",
             paramLabel = "FIELD=N",
             description = "Read an int field in major units: with N=2, $1,200.50 is 120050 and 7 is 700. Repeatable.")
-    private Map<String, Integer> decimalsByName = new LinkedHashMap<>();
+    private List<String> decimals = new ArrayList<>();
 
     @Option(names = "--decimal-separator", paramLabel = ".|,", description = "Of those fields (default: .).")
     private char decimalSeparator = '.';
@@ -36,6 +38,14 @@ final class IngestOptions {
     private boolean rejectsLateEvents;
 
     EventFormat createFormat(SchemaDescriptor schema) {
+        Map<String, Integer> decimalsByName = new LinkedHashMap<>();
+        FieldArguments.splitArguments("--decimals", decimals).forEach((name, count) -> {
+            if (!count.matches("[0-9]{1,2}")) {
+                throw new IllegalArgumentException(
+                        "--decimals %s=%s: expected a number of decimal places".formatted(name, count));
+            }
+            decimalsByName.put(name, Integer.valueOf(count));
+        });
         return new EventFormat(
                 schema,
                 stream,

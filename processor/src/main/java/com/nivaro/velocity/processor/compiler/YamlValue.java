@@ -2,6 +2,7 @@ package com.nivaro.velocity.processor.compiler;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.nivaro.velocity.protocol.input.StrictText;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +46,9 @@ public record YamlValue(SchemaDocument document, String name, int line, Node nod
             return new YamlValue(document, "schema", getLine(root.getStartMark()), root);
         } catch (MarkedYamlEngineException exception) {
             throw new SchemaException(
-                    sourceName, getLine(exception.getProblemMark()), "invalid YAML: " + exception.getProblem());
+                    sourceName,
+                    getLine(exception.getProblemMark()),
+                    "invalid YAML: " + exception.getProblem() + StrictText.describeNoBreakSpace(yamlText));
         } catch (StackOverflowError _) {
             throw new SchemaException(sourceName, 1, "invalid YAML: the nesting is too deep");
         } catch (YamlEngineException exception) {

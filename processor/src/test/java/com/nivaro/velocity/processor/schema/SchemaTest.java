@@ -84,6 +84,7 @@ class SchemaTest {
             primary_key: card    | primary_key: merchant   | 11 | must not be optional
             primary_key: card    | primary_key: [card]     | 11 | expected a scalar value
             primary_key: card    | primary_key: a: b       | 11 | invalid YAML
+            primary_key: card    | primary_key:\u00a0card   | 12 | line 11 has a no-break space
             issued: timestamp    | issued: float           | 8  | unknown type 'float'
             issued: timestamp    | card: string            | 8  | duplicate key
             issued: timestamp    | time: timestamp         | 8  | the name is reserved

@@ -15,6 +15,19 @@ public final class StrictText {
         return decodeBytes(label, ByteBuffer.wrap(bytes), StandardCharsets.UTF_8);
     }
 
+    public static String removeByteOrderMark(String text) {
+        return text.startsWith("\ufeff") ? text.substring(1) : text;
+    }
+
+    /** Returns the end of a syntax error's message. Text from a web page has such spaces, and no editor shows them. */
+    public static String describeNoBreakSpace(String text) {
+        int index = text.indexOf('\u00a0');
+        return index < 0
+                ? ""
+                : "; line %s has a no-break space (U+00A0), which YAML does not take for a space"
+                        .formatted(text.substring(0, index + 1).lines().count());
+    }
+
     /** Checks the encoding of a JSON document, because Jackson accepts overlong UTF-8 and replaces invalid UTF-16. */
     public static void requireJsonEncoding(String label, byte[] array, int offset, int length) {
         int signBits = 0;

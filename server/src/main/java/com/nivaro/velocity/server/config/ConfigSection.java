@@ -89,14 +89,15 @@ final class ConfigSection {
         if (getValue(key) instanceof Integer value && value >= minimum && value <= maximum) {
             return value;
         }
-        throw createValueError(key, "an integer from %s to %s".formatted(minimum, maximum));
+        throw createValueError(
+                key, "an integer from %s to %s, without quotes or leading zeros".formatted(minimum, maximum));
     }
 
     boolean getBoolean(String key) {
         if (getValue(key) instanceof Boolean value) {
             return value;
         }
-        throw createValueError(key, "true or false");
+        throw createValueError(key, "true or false, without quotes");
     }
 
     UUID getUuid(String key) {

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.config;
 
+import com.nivaro.velocity.protocol.input.StrictText;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
@@ -24,6 +25,6 @@ public final class TextFiles {
             throw new ConfigException(
                     "line %s of %s is not valid UTF-8; save the file in that encoding".formatted(lineNumber, file));
         }
-        return text.toString().replaceFirst("^\ufeff", "");
+        return StrictText.removeByteOrderMark(text.toString());
     }
 }
