@@ -2,6 +2,7 @@ package com.nivaro.velocity.client;
 
 import com.nivaro.velocity.client.admin.BackupProblems;
 import com.nivaro.velocity.client.admin.MoveProblems;
+import com.nivaro.velocity.client.admin.NodeConditions;
 import com.nivaro.velocity.client.admin.OperatorCalls;
 import com.nivaro.velocity.client.admin.SchemaProblems;
 import com.nivaro.velocity.client.admin.SecurityProblems;
@@ -125,6 +126,7 @@ final class StatusMerger {
         problems.addAll(BackupProblems.listProblems(nodeCounters));
         Map<Integer, Map<String, Long>> countersByNodeId = new TreeMap<>();
         nodes.forEach(node -> countersByNodeId.put(node.id(), node.counters()));
+        nodes.forEach(node -> problems.addAll(new NodeConditions(node.id(), node.counters()).listGivenUpProblems()));
         problems.addAll(SecurityProblems.compareCredentials(countersByNodeId));
         problems.addAll(new StopSafety(layout, describeCluster(partitions)).listNodeProblems());
         return describeCluster(partitions);

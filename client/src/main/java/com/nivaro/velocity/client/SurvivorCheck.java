@@ -6,70 +6,57 @@ import com.nivaro.velocity.client.internal.call.Call;
 import com.nivaro.velocity.client.internal.call.CallExecutor;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.MonotonicClock;
+import com.nivaro.velocity.protocol.LossCommand;
 import com.nivaro.velocity.protocol.VelocityException;
-import java.util.HashSet;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 
 /**
- * Keeps {@link VelocityClient#acceptDataLoss} from giving up a survivor that only the client or a third node can reach. See
- * {@code journal/bugs/data-loss/reachable-survivor-given-up.md}.
+ * Keeps {@link VelocityClient#acceptDataLoss} from giving up a node that runs. The node that gets the command cannot see
+ * one that only the client or a third node reaches. See {@code journal/bugs/data-loss/unnamed-survivor-given-up.md}.
  */
 final class SurvivorCheck {
-    /** A node that has just started answers status before its links are up. */
-    private static final long LINK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
-
-    private static final Executor RETRY_EXECUTOR = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
-
     private SurvivorCheck() {}
 
-    /**
-     * Checks the status of all nodes, and again if one of them has announced a map with further nodes meanwhile, or if a
-     * link may still be starting.
-     */
-    static CompletableFuture<Void> checkSurvivors(CallExecutor calls, int nodeId) {
-        return checkSurvivors(
-                calls, nodeId, MonotonicClock.nanoTime() + LINK_TIMEOUT_NANOS, ConcurrentHashMap.newKeySet());
-    }
-
-    private static CompletableFuture<Void> checkSurvivors(
-            CallExecutor calls, int nodeId, long linkDeadlineNanos, Set<Integer> runningIds) {
+    /** Checks the status of all nodes, and again if one of them has announced a map with further nodes meanwhile. */
+    static CompletableFuture<Void> checkSurvivors(CallExecutor calls, LossCommand command) {
         Call call = calls.createStep();
         ClusterLayout askedLayout = call.cluster().getLayout();
         return StatusMerger.requestStatus(call).thenCompose(status -> {
             ClusterLayout layout = calls.createStep().cluster().getLayout();
+            requireStoppedNodes(status.nodes(), command);
             if (!askedLayout.getNodes().containsAll(layout.getNodes())) {
-                return checkSurvivors(calls, nodeId, linkDeadlineNanos, runningIds);
+                return checkSurvivors(calls, command);
             }
-            try {
-                requireConnectedSurvivors(layout, status.nodes(), nodeId, runningIds);
-            } catch (VelocityException refusal) {
-                if (refusal.getCode() != ErrorCode.NO_QUORUM || MonotonicClock.nanoTime() - linkDeadlineNanos >= 0) {
-                    throw refusal;
-                }
-                return CompletableFuture.runAsync(() -> {}, RETRY_EXECUTOR)
-                        .thenCompose(ignored -> checkSurvivors(calls, nodeId, linkDeadlineNanos, runningIds));
-            }
+            requireUsableTarget(layout, status.nodes(), command);
             return CompletableFuture.completedFuture(null);
         });
     }
 
-    /** Throws {@link ErrorCode#NO_QUORUM} if {@code nodeId} may lack input from a running holder of one of its groups. */
-    static void requireConnectedSurvivors(ClusterLayout layout, List<Node> nodes, int nodeId) {
-        requireConnectedSurvivors(layout, nodes, nodeId, new HashSet<>());
+    /** Throws {@link ErrorCode#NO_QUORUM} if the client or any node reaches a node that {@code command} gives up. */
+    static void requireStoppedNodes(List<Node> nodes, LossCommand command) {
+        if (command.givenUpNodeIds().contains(command.nodeId())) {
+            throw new VelocityException(
+                    ErrorCode.INVALID_INPUT, "node %s cannot give up itself".formatted(command.nodeId()));
+        }
+        List<Integer> runningIds = command.givenUpNodeIds().stream()
+                .filter(peerId -> nodes.stream()
+                        .anyMatch(node -> (node.id() == peerId && node.reachable()) || reportsRunning(node, peerId)))
+                .sorted()
+                .toList();
+        if (!runningIds.isEmpty()) {
+            throw new VelocityException(
+                    ErrorCode.NO_QUORUM,
+                    ("nodes %s are running or starting, or were in the last 5 s, and may have acknowledged writes; let them start,"
+                                    + " repair their links to node %s or the addresses in their `nodes` lists, or stop them to give up their writes")
+                            .formatted(runningIds, command.nodeId()));
+        }
     }
 
-    /** Adds to {@code runningIds}, so that a survivor still counts if it misses a later status request. */
-    private static void requireConnectedSurvivors(
-            ClusterLayout layout, List<Node> nodes, int nodeId, Set<Integer> runningIds) {
-        nodes.stream()
-                .filter(peer -> peer.reachable() || nodes.stream().anyMatch(node -> reportsRunning(node, peer.id())))
-                .forEach(peer -> runningIds.add(peer.id()));
+    /** Throws unless the node of {@code command} is reachable, and gives up no node that {@code command} does not name. */
+    static void requireUsableTarget(ClusterLayout layout, List<Node> nodes, LossCommand command) {
+        int nodeId = command.nodeId();
         Node target = nodes.stream()
                 .filter(node -> node.id() == nodeId)
                 .findFirst()
@@ -79,20 +66,22 @@ final class SurvivorCheck {
             throw new VelocityException(
                     ErrorCode.NO_QUORUM, "node %s is unreachable at %s".formatted(nodeId, target.address()));
         }
-        List<Integer> survivorIds = nodes.stream()
+        if (target.counters().getOrDefault(FeatureRange.MAX_LEVEL_COUNTER, 0L) >= FeatureRange.THIRD_LEVEL) {
+            return;
+        }
+        // A node of release 0.3.0 ignores the body of the request, and gives up every silent node.
+        List<Integer> unnamedIds = nodes.stream()
                 .map(Node::id)
-                .filter(runningIds::contains)
-                .filter(peerId -> lacksInput(target, peerId))
+                .filter(peerId -> !command.givenUpNodeIds().contains(peerId) && lacksInput(target, peerId))
                 .filter(peerId -> layout.streamGroups()
                         .anyMatch(group -> layout.hasReplica(group, nodeId) && layout.hasReplica(group, peerId)))
                 .toList();
-        if (!survivorIds.isEmpty()) {
+        if (!unnamedIds.isEmpty()) {
             throw new VelocityException(
                     ErrorCode.NO_QUORUM,
-                    ("nodes %s are running and may have acknowledged writes, but node %s gets no input from them;"
-                                    + " repair the link, or correct the addresses in their `nodes` lists and restart them,"
-                                    + " or stop them to give up their writes")
-                            .formatted(survivorIds, nodeId));
+                    ("node %s runs release 0.3.0 and gets no input from nodes %s, which it would give up;"
+                                    + " start them, repair their links, or name them with --give-up")
+                            .formatted(nodeId, unnamedIds));
         }
     }
 

@@ -11,19 +11,19 @@ import com.nivaro.velocity.client.internal.routing.ClientOptions;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.LossCommand;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
-import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.SchemaProgress;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.frame.BackupStep;
 import com.nivaro.velocity.protocol.frame.BackupTicket;
-import com.nivaro.velocity.protocol.frame.FrameType;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -202,15 +202,7 @@ public final class VelocityClient implements AutoCloseable {
 
     /** Checkpoints every replica, waiting up to 10 minutes. Fails, after the others are done, if a node is unreachable. */
     public CompletableFuture<Void> checkpointAsync() {
-        return calls.startCall(
-                "checkpoint",
-                MAX_TIMEOUT,
-                call -> OperatorCalls.sendToReplicas(
-                        call,
-                        FrameType.CHECKPOINT,
-                        call.cluster().getLayout().getNodes().stream()
-                                .map(NodeAddress::id)
-                                .toList()));
+        return calls.startCall("checkpoint", MAX_TIMEOUT, OperatorCalls::writeCheckpoints);
     }
 
     public void checkpoint() {
@@ -218,21 +210,30 @@ public final class VelocityClient implements AutoCloseable {
     }
 
     /**
-     * Lets the replicas of {@code nodeId} vote without proof that their disk is current. Acknowledged writes can be lost.
-     * Reads the status first, with a timeout of its own, and fails with {@code NO_QUORUM} if {@code nodeId} gets no input
-     * for 3 s from a running node that shares a partition with it.
+     * Lets the waiting replicas of {@code nodeId} continue from the best remaining log. Acknowledged writes can be lost. They
+     * still wait for every other holder of their partition, except for {@code givenUpNodeIds}. Reads the status first, with a
+     * timeout of its own, and fails with {@code NO_QUORUM} if one of those nodes is running.
      */
-    public CompletableFuture<Void> acceptDataLossAsync(int nodeId) {
+    public CompletableFuture<Void> acceptDataLossAsync(int nodeId, Set<Integer> givenUpNodeIds) {
+        LossCommand command = new LossCommand(nodeId, Set.copyOf(givenUpNodeIds));
         return calls.startCall(
                 "accept_data_loss",
                 null,
-                call -> SurvivorCheck.checkSurvivors(calls, nodeId)
-                        .thenCompose(ignored -> OperatorCalls.sendToReplicas(
-                                calls.createStep(), FrameType.ACCEPT_DATA_LOSS, List.of(nodeId))));
+                call -> SurvivorCheck.checkSurvivors(calls, command)
+                        .thenCompose(ignored -> OperatorCalls.acceptDataLoss(calls.createStep(), command)));
+    }
+
+    public void acceptDataLoss(int nodeId, Set<Integer> givenUpNodeIds) {
+        waitForWrite(() -> acceptDataLossAsync(nodeId, givenUpNodeIds));
+    }
+
+    /** As {@link #acceptDataLossAsync(int, Set)}, and gives up no node. */
+    public CompletableFuture<Void> acceptDataLossAsync(int nodeId) {
+        return acceptDataLossAsync(nodeId, Set.of());
     }
 
     public void acceptDataLoss(int nodeId) {
-        waitForWrite(() -> acceptDataLossAsync(nodeId));
+        acceptDataLoss(nodeId, Set.of());
     }
 
     /**

@@ -1,65 +1,48 @@
 package com.nivaro.velocity.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.nivaro.velocity.client.admin.NodeConditions;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.LossCommand;
 import com.nivaro.velocity.protocol.NodeState;
-import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.ShardStatus;
+import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 
 /** Node 1 gets no input from a node that shares its partitions. */
 class CutOffSurvivorTest extends FakeClusterFixture {
-    private final AtomicInteger acceptanceCount = new AtomicInteger();
+    private final List<Set<Integer>> givenUpIdsOfRequests = new CopyOnWriteArrayList<>();
 
     @Test
-    void acceptsNoDataLossWhileASurvivorAnswersOnlyTheClient() {
+    void refusesToGiveUpASurvivorThatAnswersOnlyTheClient() {
         cluster.handler = this::answerRequest;
 
-        assertThat(catchThrowable(() -> client.acceptDataLoss(1)))
-                .as("the refusal while node 3 answers")
-                .isInstanceOf(VelocityException.class)
-                .hasMessageContaining("nodes [3] are running");
-        assertThat(acceptanceCount).hasValue(0);
+        assertFailure(client.acceptDataLossAsync(1, Set.of(3)), ErrorCode.NO_QUORUM, "nodes [3] are running");
+        assertThat(givenUpIdsOfRequests).isEmpty();
     }
 
     @Test
-    void waitsForTheLinkOfANodeThatHasJustStarted() {
-        AtomicInteger statusCount = new AtomicInteger();
-        cluster.handler = request -> {
-            if (request.nodeId() == 1 && request.type() == FrameType.STATUS && statusCount.incrementAndGet() > 2) {
-                request.answerStatus(NodeAddress.NO_NODE);
-            } else {
-                answerRequest(request);
-            }
-        };
+    void givesUpNoNodeByDefault() {
+        cluster.handler = this::answerRequest;
 
         client.acceptDataLoss(1);
 
-        assertThat(acceptanceCount).hasValue(FakeCluster.PARTITION_COUNT + 1);
+        assertThat(givenUpIdsOfRequests)
+                .hasSize(FakeCluster.PARTITION_COUNT + 1)
+                .allMatch(Set::isEmpty);
     }
 
     @Test
-    void remembersASurvivorThatStopsAnsweringDuringTheCheck() {
-        replaceClient(cluster.createBuilder().timeout(Duration.ofSeconds(2)));
-        AtomicInteger statusCount = new AtomicInteger();
-        cluster.handler = request -> {
-            if (request.nodeId() != 3 || statusCount.incrementAndGet() <= 2) {
-                answerRequest(request);
-            }
-        };
-
-        assertThat(catchThrowable(() -> client.acceptDataLoss(1))).hasMessageContaining("nodes [3] are running");
-        assertThat(acceptanceCount).hasValue(0);
-    }
-
-    @Test
-    void acceptsDataLossAfterTheStatusOfASilentNodeHasTimedOut() {
+    void givesUpASilentNodeAfterItsStatusHasTimedOut() {
         replaceClient(cluster.createBuilder().timeout(Duration.ofSeconds(2)));
         cluster.handler = request -> {
             if (request.nodeId() != 3) {
@@ -67,9 +50,11 @@ class CutOffSurvivorTest extends FakeClusterFixture {
             }
         };
 
-        client.acceptDataLoss(1);
+        client.acceptDataLoss(1, Set.of(3));
 
-        assertThat(acceptanceCount).hasValue(FakeCluster.PARTITION_COUNT + 1);
+        assertThat(givenUpIdsOfRequests)
+                .hasSize(FakeCluster.PARTITION_COUNT + 1)
+                .allMatch(Set.of(3)::equals);
     }
 
     @Test
@@ -85,10 +70,10 @@ class CutOffSurvivorTest extends FakeClusterFixture {
                     cluster.layout = newerLayout;
                     cluster.getNode(2).announceLayout();
                 }
-                request.answerStatus(4);
+                answerRequest(request);
             };
 
-            assertFailure(client.acceptDataLossAsync(1), ErrorCode.NO_QUORUM, "nodes [4] are running");
+            assertFailure(client.acceptDataLossAsync(1, Set.of(4)), ErrorCode.NO_QUORUM, "nodes [4] are running");
         } finally {
             survivor.close();
         }
@@ -96,10 +81,15 @@ class CutOffSurvivorTest extends FakeClusterFixture {
 
     private void answerRequest(FakeRequest request) {
         if (request.type() == FrameType.ACCEPT_DATA_LOSS) {
-            acceptanceCount.incrementAndGet();
+            givenUpIdsOfRequests.add(LossCommand.readGivenUpNodeIds(new ByteReader(request.body())));
             request.answer(writer -> {});
         } else {
-            request.answerStatus(3);
+            Map<String, Long> counters = Map.of(
+                    FeatureRange.MAX_LEVEL_COUNTER,
+                    (long) FeatureRange.THIRD_LEVEL,
+                    NodeConditions.UNREACHABLE_NODE_PREFIX + 3,
+                    1L);
+            request.answer(new ShardStatus(List.of(), counters)::write);
         }
     }
 }

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.engine;
 
 import com.nivaro.velocity.engine.request.Request;
+import com.nivaro.velocity.protocol.LossCommand;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameType;
@@ -15,7 +16,7 @@ record ControlRequests(ReplicaSet replicas, StatusReporter statusReporter) {
             case BACKUP_STEP ->
                 replicas.getReplica(partition).getReplicaState().receiveBackupStep(request, body, arrivalNanos);
             case ACCEPT_DATA_LOSS -> {
-                replicas.getReplica(partition).getRaft().acceptDataLoss();
+                replicas.getReplica(partition).getRaft().acceptDataLoss(LossCommand.readGivenUpNodeIds(body));
                 request.answerEmpty();
             }
             default -> throw new MalformedDataException("frame type %s has no control handler".formatted(type));

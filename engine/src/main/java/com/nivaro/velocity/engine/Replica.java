@@ -18,8 +18,10 @@ import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import com.nivaro.velocity.raft.RaftReplica;
+import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.quorum.Membership;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -184,6 +186,11 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
         }
         writes.onOwnerChanged(ownerNodeId, epoch);
         deltas.onOwnerChanged();
+    }
+
+    @Override
+    public void saveReplica(long firstIndex, LogPosition end, Consumer<Boolean> callback) {
+        storage.saveReplica(firstIndex, end, callback);
     }
 
     @Override

@@ -46,6 +46,7 @@ import com.nivaro.velocity.raft.verification.RebootCertificates;
 import com.nivaro.velocity.raft.verification.Suspension;
 import com.nivaro.velocity.raft.verification.Verification;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -301,6 +302,9 @@ public final class RaftReplica {
         if (suspension != null) {
             return "the node is stopping";
         }
+        if (context.discardGuard.isSaving()) {
+            return "saving entries that `velocity node accept-data-loss` may have given up";
+        }
         if (context.checkpoints.isFetching()) {
             return "copying a checkpoint from another replica";
         }
@@ -440,9 +444,9 @@ public final class RaftReplica {
         verification.recordReachedEpoch(epoch);
     }
 
-    /** The operator's command: verification proceeds with the replicas that answer, even if some have lost data. */
-    public void acceptDataLoss() {
-        verification.acceptDataLoss();
+    /** The operator's command: verification proceeds although disks are lost, and without {@code givenUpNodeIds}. */
+    public void acceptDataLoss(Set<Integer> givenUpNodeIds) {
+        verification.acceptDataLoss(givenUpNodeIds);
         context.requestPoll();
     }
 

@@ -4,6 +4,7 @@ import static com.nivaro.velocity.raft.log.RecoveredLog.Condition.VERIFIED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.raft.message.Message;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,7 +22,7 @@ class InterruptedLossRecoveryTest {
         group.getNode(3).start(VERIFIED);
         group.nodes.subList(0, 2).forEach(TestNode::startWithEmptyDisk);
         group.runForMillis(2_000);
-        acceptDataLoss();
+        acceptDataLoss(3);
         group.runForMillis(100);
         group.getNode(3).isPaused = true;
         group.runForMillis(4_000);
@@ -43,12 +44,12 @@ class InterruptedLossRecoveryTest {
     @Test
     void givesUpTheSurvivorOnlyIfTheCommandIsRepeated() {
         assertThat(group.getReplica(1).getProblem()).contains("waiting for nodes [3]");
-        acceptDataLoss();
+        acceptDataLoss(3);
         group.commitValue(3);
         assertThat(group.waitForOwner().appliedValues).containsExactly(3);
     }
 
-    private void acceptDataLoss() {
-        group.nodes.subList(0, 2).forEach(node -> node.replica.acceptDataLoss());
+    private void acceptDataLoss(Integer... givenUpIds) {
+        group.nodes.subList(0, 2).forEach(node -> node.replica.acceptDataLoss(Set.of(givenUpIds)));
     }
 }

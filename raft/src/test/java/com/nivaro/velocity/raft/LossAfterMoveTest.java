@@ -7,6 +7,7 @@ import com.nivaro.velocity.raft.message.Message;
 import com.nivaro.velocity.raft.quorum.Member;
 import com.nivaro.velocity.raft.quorum.Membership;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -37,7 +38,7 @@ class LossAfterMoveTest {
         copies.forEach(Runnable::run);
         setMembership(current);
         group.runForMillis(2_000);
-        acceptDataLoss();
+        acceptDataLoss(4);
         group.runForMillis(100);
         group.getNode(4).isPaused = true;
         group.runForMillis(4_000);
@@ -53,8 +54,8 @@ class LossAfterMoveTest {
 
     @Test
     void givesUpTheSurvivorOnlyIfTheCommandIsRepeated() {
-        assertThat(group.getReplica(1).getProblem()).contains("waiting for nodes [3, 4]");
-        acceptDataLoss();
+        assertThat(group.getReplica(1).getProblem()).contains("waiting for nodes [4]", "--give-up 4`");
+        acceptDataLoss(4);
         group.commitValue(3);
         assertThat(group.waitForOwner().appliedValues).containsExactly(1, 3);
     }
@@ -64,7 +65,7 @@ class LossAfterMoveTest {
         group.nodes.forEach(node -> node.replica.setMembership(membership));
     }
 
-    private void acceptDataLoss() {
-        group.nodes.subList(0, 2).forEach(node -> node.replica.acceptDataLoss());
+    private void acceptDataLoss(Integer... givenUpIds) {
+        group.nodes.subList(0, 2).forEach(node -> node.replica.acceptDataLoss(Set.of(givenUpIds)));
     }
 }

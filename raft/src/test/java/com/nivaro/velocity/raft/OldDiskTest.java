@@ -13,6 +13,7 @@ import com.nivaro.velocity.raft.log.GenerationHistory;
 import com.nivaro.velocity.raft.quorum.Member;
 import com.nivaro.velocity.raft.quorum.Membership;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -238,7 +239,7 @@ class OldDiskTest {
         group.getNode(3).isRunning = false;
         for (TestNode node : group.nodes.subList(0, 2)) {
             node.startWithEmptyDisk();
-            node.replica.acceptDataLoss();
+            node.replica.acceptDataLoss(Set.of(3));
         }
         group.commitValue(2);
         group.getNode(3).start(VERIFIED);
@@ -291,7 +292,7 @@ class OldDiskTest {
         assertThat(group.findOwner()).isEmpty();
         assertThat(group.getReplica(1).getProblem()).contains("acknowledged writes may be lost");
 
-        group.getReplica(1).acceptDataLoss();
+        group.getReplica(1).acceptDataLoss(Set.of());
         group.commitValue(3);
         waitUntilAllAreVerified();
         assertThat(group.highestOwnedEpoch).isGreaterThan(Timelines.EPOCHS_PER_TIMELINE);

@@ -11,6 +11,7 @@ import com.nivaro.velocity.raft.quorum.Member;
 import com.nivaro.velocity.raft.quorum.Membership;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,9 +51,9 @@ class SlowSurvivorTest {
         group.nodes.forEach(node -> node.hasPeerInput = _ -> false);
         group.runForMillis(2_000);
         assertThat(group.getReplica(1).getProblem())
-                .contains("waiting for nodes [%s]".formatted(survivorId), "accept-data-loss");
+                .contains("waiting for nodes [%s]".formatted(survivorId), "accept-data-loss 1 --give-up " + survivorId);
 
-        acceptDataLoss();
+        acceptDataLoss(survivorId);
         group.commitValue(2);
         assertThat(group.waitForOwner().appliedValues).containsExactly(2);
     }
@@ -93,7 +94,7 @@ class SlowSurvivorTest {
             moved.waitUntil(() -> moved.getNode(nodeId).fetchSourceId == 1);
             moved.getReplica(nodeId).installCheckpoint(checkpoint, moved.nowNanos);
         }
-        voters.forEach(voter -> moved.getReplica(voter.nodeId()).acceptDataLoss());
+        voters.forEach(voter -> moved.getReplica(voter.nodeId()).acceptDataLoss(Set.of()));
         moved.runForMillis(5_000);
 
         assertThat(moved.findOwner()).as("the owner after two forgotten moves").isPresent();
@@ -109,7 +110,7 @@ class SlowSurvivorTest {
 
         moved.isolateNode(4);
         moved.runForMillis(2_000);
-        moved.nodes.forEach(node -> node.replica.acceptDataLoss());
+        moved.nodes.forEach(node -> node.replica.acceptDataLoss(Set.of(4)));
         moved.runForMillis(3_000);
         assertThat(moved.getReplica(1).getEpoch()).isEqualTo(epoch).isLessThan(Timelines.EPOCHS_PER_TIMELINE);
         assertThat(moved.getReplica(1).getProblem()).contains("waiting for nodes [4]");
@@ -125,13 +126,13 @@ class SlowSurvivorTest {
         TestGroup moved = startGroupAfterTwoMoves(0);
         moved.isMessageLost = (_, message) -> message instanceof Message.VoteRequest;
         moved.isolateNode(1);
-        moved.nodes.subList(3, 5).forEach(node -> node.replica.acceptDataLoss());
+        moved.nodes.subList(3, 5).forEach(node -> node.replica.acceptDataLoss(Set.of(1)));
         moved.runForMillis(2_000);
         moved.healLinks();
         moved.runForMillis(2_000);
 
         moved.isolateNode(1);
-        moved.getReplica(1).acceptDataLoss();
+        moved.getReplica(1).acceptDataLoss(Set.of());
         moved.isMessageLost = (_, _) -> false;
         moved.commitValue(2);
         moved.healLinks();
@@ -147,14 +148,14 @@ class SlowSurvivorTest {
         // The first command gives up the log of node 1. Nodes 4 and 5 become verified, but elect no owner.
         moved.isMessageLost = (_, message) -> message instanceof Message.VoteRequest;
         moved.isolateNode(1);
-        moved.nodes.subList(3, 5).forEach(node -> node.replica.acceptDataLoss());
+        moved.nodes.subList(3, 5).forEach(node -> node.replica.acceptDataLoss(Set.of(1)));
         moved.waitUntil(() -> moved.getNode(4).isMarkedVerified && moved.getNode(5).isMarkedVerified);
 
         moved.getNode(5).startWithEmptyDisk();
         moved.healLinks();
         moved.isMessageLost = (_, _) -> false;
         moved.runForMillis(2_000);
-        moved.membership.holderIds().forEach(nodeId -> moved.getReplica(nodeId).acceptDataLoss());
+        moved.membership.holderIds().forEach(nodeId -> moved.getReplica(nodeId).acceptDataLoss(Set.of()));
         moved.runForMillis(30_000);
 
         assertThat(moved.findOwner())
@@ -168,7 +169,7 @@ class SlowSurvivorTest {
         TestGroup moved = startGroupAfterTwoMoves(survivorIndex);
         moved.isMessageLost = (_, message) -> message instanceof Message.VoteRequest;
         moved.isolateNode(1);
-        moved.nodes.subList(3, 5).forEach(node -> node.replica.acceptDataLoss());
+        moved.nodes.subList(3, 5).forEach(node -> node.replica.acceptDataLoss(Set.of(1)));
         moved.waitUntil(() -> moved.getNode(4).isMarkedVerified && moved.getNode(5).isMarkedVerified);
 
         moved.getNode(emptiedNodeId).startWithEmptyDisk();
@@ -177,7 +178,7 @@ class SlowSurvivorTest {
         moved.runForMillis(2_000);
         for (int nodeId : List.of(1, emptiedNodeId)) {
             assertThat(moved.getReplica(nodeId).getProblem()).contains("accept-data-loss");
-            moved.getReplica(nodeId).acceptDataLoss();
+            moved.getReplica(nodeId).acceptDataLoss(Set.of());
         }
 
         moved.commitValue(2);
@@ -199,9 +200,9 @@ class SlowSurvivorTest {
         moved.getReplica(1).setMembership(moved.membership);
         moved.nodes.subList(3, 5).forEach(TestNode::startWithEmptyDisk);
         moved.runForMillis(2_000);
-        moved.nodes.subList(3, 5).forEach(node -> node.replica.acceptDataLoss());
+        moved.nodes.subList(3, 5).forEach(node -> node.replica.acceptDataLoss(Set.of()));
         moved.commitValue(2);
-        moved.getReplica(1).acceptDataLoss();
+        moved.getReplica(1).acceptDataLoss(Set.of());
         moved.runForMillis(2_000);
 
         assertThat(moved.getNode(1).isMarkedVerified).as("node 1 is verified").isTrue();
@@ -217,9 +218,9 @@ class SlowSurvivorTest {
         // Node 1 knows of the epoch after that of its peers, as their first election will in the next timeline.
         moved.getReplica(1).recordReachedEpoch(moved.getReplica(4).getEpoch() + 1);
         moved.isolateNode(1);
-        moved.getReplica(1).acceptDataLoss();
+        moved.getReplica(1).acceptDataLoss(Set.of());
         moved.runForMillis(2_000);
-        moved.nodes.subList(3, 5).forEach(node -> node.replica.acceptDataLoss());
+        moved.nodes.subList(3, 5).forEach(node -> node.replica.acceptDataLoss(Set.of(1)));
 
         long ownedEpoch = moved.waitForOwner().replica.getEpoch();
         assertThat(moved.getReplica(1).getEpoch())
@@ -256,7 +257,7 @@ class SlowSurvivorTest {
         group.runForMillis(hasAnswered ? 500 : 0);
         group.isolateNode(survivorId);
         group.runForMillis(2_000);
-        acceptDataLoss();
+        acceptDataLoss(survivorId);
         group.runForMillis(2_000);
         group.isMessageLost = (_, _) -> false;
     }
@@ -266,7 +267,7 @@ class SlowSurvivorTest {
         group.nodes.forEach(node -> node.replica.setMembership(membership));
     }
 
-    private void acceptDataLoss() {
-        group.nodes.subList(0, 2).forEach(node -> node.replica.acceptDataLoss());
+    private void acceptDataLoss(Integer... givenUpIds) {
+        group.nodes.subList(0, 2).forEach(node -> node.replica.acceptDataLoss(Set.of(givenUpIds)));
     }
 }

@@ -2,8 +2,10 @@ package com.nivaro.velocity.raft;
 
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.raft.context.RaftHost;
+import com.nivaro.velocity.raft.log.EntryType;
 import com.nivaro.velocity.raft.log.FileIdentity;
 import com.nivaro.velocity.raft.log.LogEntry;
+import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.raft.log.RecoveredLog;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
@@ -21,6 +23,8 @@ public final class TestNode implements RaftHost, LogStorage {
 
     public final int id;
     public final List<Integer> appliedValues = new ArrayList<>();
+    final List<Integer> savedValues = new ArrayList<>();
+    boolean canSave = true;
     public RaftReplica replica;
     public boolean isRunning;
     boolean isPaused;
@@ -199,6 +203,18 @@ public final class TestNode implements RaftHost, LogStorage {
     @Override
     public void fetchCheckpoint(int sourceNodeId) {
         fetchSourceId = sourceNodeId;
+    }
+
+    @Override
+    public void saveReplica(long firstIndex, LogPosition end, Consumer<Boolean> callback) {
+        pendingReads.add(() -> {
+            if (canSave) {
+                entries.subMap(firstIndex, end.index() + 1).values().stream()
+                        .filter(entry -> entry.payload()[0] == EntryType.COMMANDS)
+                        .forEach(entry -> savedValues.add((int) entry.payload()[1]));
+            }
+            callback.accept(canSave);
+        });
     }
 
     @Override

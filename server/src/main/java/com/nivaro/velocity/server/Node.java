@@ -24,6 +24,7 @@ import com.nivaro.velocity.server.metrics.NodeMetrics;
 import com.nivaro.velocity.server.metrics.ShardMetrics;
 import com.nivaro.velocity.server.network.Acceptor;
 import com.nivaro.velocity.server.network.NetworkContext;
+import com.nivaro.velocity.server.network.StartGate;
 import com.nivaro.velocity.server.network.peer.NodeHello;
 import com.nivaro.velocity.server.network.peer.PeerAddresses;
 import com.nivaro.velocity.server.network.peer.PeerMonitor;
@@ -36,6 +37,7 @@ import com.nivaro.velocity.server.storage.BackgroundScrub;
 import com.nivaro.velocity.server.storage.CheckpointTransfers;
 import com.nivaro.velocity.server.storage.DiskProbe;
 import com.nivaro.velocity.server.storage.FilterLoader;
+import com.nivaro.velocity.server.storage.GivenUpReplicas;
 import com.nivaro.velocity.server.storage.MetadataFile;
 import com.nivaro.velocity.server.storage.NodeRecovery;
 import com.nivaro.velocity.server.storage.NodeRecovery.Checkpoints;
@@ -103,7 +105,7 @@ public final class Node implements AutoCloseable {
     }
 
     /**
-     * Recovers the node's data and starts listening. The node serves once it has reached its peers.
+     * Starts listening and recovers the node's data. The node serves once it has reached its peers.
      * Without data, it first blocks until a peer has the cluster map or {@code velocity cluster init} creates it.
      *
      * @throws ConfigException if the configuration is invalid or does not match the data directory
@@ -174,14 +176,6 @@ public final class Node implements AutoCloseable {
                 new MetadataBootstrap(config, directory, fingerprint, tls, localServer).loadSnapshot();
         ClusterView view = new ClusterView(snapshot.state(), config);
         ConfiguredSchema.logDifferences(view.getSchema(), config);
-        CheckpointStorage storage = register(new CheckpointStorage(
-                directory.getStateDirectory(), NodeRecovery.createStorageOptions(config, view.getLayout())));
-        FilterLoader filters = register(new FilterLoader(config, storage));
-        Checkpoints checkpoints = NodeRecovery.openStores(
-                config, view.getSchema(), storage, view.getLayout().getPartitions(config.nodeId(), 0, 1));
-        WriteAheadLog log = register(
-                NodeRecovery.restoreStatesAndLog(config, directory.getLogDirectory(), storage, checkpoints, snapshot));
-
         NodeSecurity security = register(new NodeSecurity(config.security(), config.nodeId()));
         NetworkContext context = new NetworkContext(
                 config,
@@ -191,6 +185,18 @@ public final class Node implements AutoCloseable {
                 security,
                 new PeerMonitor(),
                 tls);
+        StartGate startGate = new StartGate(config.nodeId());
+        Acceptor acceptor = register(new Acceptor(context, startGate));
+        acceptor.startListening();
+
+        CheckpointStorage storage = register(new CheckpointStorage(
+                directory.getStateDirectory(), NodeRecovery.createStorageOptions(config, view.getLayout())));
+        FilterLoader filters = register(new FilterLoader(config, storage));
+        Checkpoints checkpoints = NodeRecovery.openStores(
+                config, view.getSchema(), storage, view.getLayout().getPartitions(config.nodeId(), 0, 1));
+        WriteAheadLog log = register(
+                NodeRecovery.restoreStatesAndLog(config, directory.getLogDirectory(), storage, checkpoints, snapshot));
+
         ResourceMonitor monitor = new ResourceMonitor(config, directory.getStateDirectory(), log);
         ScheduledExecutorService scheduler = startPeriodicTasks(monitor, context);
         MetadataThread metadata = new MetadataThread(
@@ -219,24 +225,23 @@ public final class Node implements AutoCloseable {
         BackupServer backups = register(new BackupServer(
                 () -> BackupSettings.fromMetadata(config.security().getSecretFingerprint(), view.getState())));
         register(() -> shards.forEach(ShardThread::stopThread));
+        GivenUpReplicas givenUp = new GivenUpReplicas(directory.getGivenUpDirectory());
+        repeatTask(scheduler, givenUp::updateSavedCount, SLOW_TASK_INTERVAL);
+        monitor.addCounterSource(givenUp::addCounters);
         ReplicaManager replicas = register(new ReplicaManager(
-                context, new ReplicaManager.Storage(storage, checkpoints, log, threads, transfers, backups), shards));
+                context,
+                new ReplicaManager.Storage(storage, checkpoints, log, threads, transfers, backups, givenUp),
+                shards));
         replicas.buildShards();
         register(metadata).startThread(snapshot, layout -> {
             scheduler.execute(context.addresses()::resolveAddresses);
             replicas.applyLayout(layout);
         });
         repeatTask(scheduler, replicas::requestUpdate, SLOW_TASK_INTERVAL);
-        register(new Acceptor(
-                        context,
-                        new ShardRouter(
-                                view,
-                                context.peerMonitor(),
-                                shards,
-                                metadata,
-                                transfers::serveTransfer,
-                                backups::acceptDownload)))
-                .startListening();
+        // A second time, so that it closes before the threads to which it passes connections.
+        register(acceptor);
+        startGate.open(new ShardRouter(
+                view, context.peerMonitor(), shards, metadata, transfers::serveTransfer, backups::acceptDownload));
         shards.forEach(ShardThread::startThread);
         startPeerMonitor(context.peerMonitor());
         register(new MetadataDiscovery(context, metadata::offerState)).startPolling();

@@ -11,6 +11,7 @@ import com.nivaro.velocity.server.network.NetworkContext;
 import com.nivaro.velocity.server.security.NodeSecurity;
 import com.nivaro.velocity.server.shard.ShardThread;
 import com.nivaro.velocity.server.storage.CheckpointTransfers;
+import com.nivaro.velocity.server.storage.GivenUpReplicas;
 import com.nivaro.velocity.server.storage.NodeRecovery;
 import com.nivaro.velocity.server.storage.NodeRecovery.Checkpoints;
 import com.nivaro.velocity.server.storage.ReplicaStorage;
@@ -45,7 +46,8 @@ final class ReplicaManager implements AutoCloseable {
             WriteAheadLog log,
             StorageThreads threads,
             CheckpointTransfers transfers,
-            BackupServer backups) {}
+            BackupServer backups,
+            GivenUpReplicas givenUp) {}
 
     private final NodeConfig config;
     private final NodeSecurity security;
@@ -178,6 +180,7 @@ final class ReplicaManager implements AutoCloseable {
                 storage.threads,
                 storage.transfers,
                 storage.backups,
+                storage.givenUp,
                 shard::executeTask);
         return new RecoveredPartition(partition, state, log, files);
     }

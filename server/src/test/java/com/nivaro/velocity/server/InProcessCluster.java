@@ -168,7 +168,7 @@ public final class InProcessCluster implements AutoCloseable {
         startAllNodes();
     }
 
-    /** Accepts data loss on every running node until the cluster is healthy. */
+    /** Accepts data loss on every running node until the cluster is healthy, and gives up no node. */
     public void acceptDataLoss(VelocityClient client) {
         waitUntil("the loss is accepted", () -> {
             nodes.keySet()

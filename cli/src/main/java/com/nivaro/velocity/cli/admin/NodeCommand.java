@@ -2,9 +2,13 @@ package com.nivaro.velocity.cli.admin;
 
 import com.nivaro.velocity.cli.common.ClientCommand;
 import com.nivaro.velocity.client.VelocityClient;
+import java.util.Set;
+import java.util.TreeSet;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /** {@code velocity node}. */
 @Command(
@@ -21,20 +25,30 @@ import tools.jackson.databind.node.JsonNodeFactory;
 public final class NodeCommand {
     @Command(
             name = "accept-data-loss",
-            description = "Let a node vote without proof that its disk is current. Acknowledged writes can be lost,"
+            description = "Let a node continue from the best remaining log. Acknowledged writes can be lost,"
                     + " and a refund can then be approved again. Use it only when `status` names it.")
     static final class AcceptDataLossCommand extends ClientCommand {
         @Parameters(paramLabel = "NODE_ID")
         private int nodeId;
 
+        @Option(
+                names = "--give-up",
+                split = ",",
+                paramLabel = "ID",
+                description =
+                        "Stopped nodes whose disks are permanently lost. By default the node waits for every other"
+                                + " node that holds one of its partitions.")
+        private Set<Integer> givenUpNodeIds = new TreeSet<>();
+
         @Override
         protected Output sendRequests(VelocityClient client) {
-            client.acceptDataLoss(nodeId);
-            return new Output(JsonNodeFactory.instance
+            client.acceptDataLoss(nodeId, givenUpNodeIds);
+            ObjectNode result = JsonNodeFactory.instance
                     .objectNode()
                     .put("status", "accepted")
-                    .put("node_id", nodeId)
-                    .toString());
+                    .put("node_id", nodeId);
+            givenUpNodeIds.forEach(result.putArray("given_up_node_ids")::add);
+            return new Output(result.toString());
         }
     }
 }

@@ -24,6 +24,9 @@ public record NodeConditions(int nodeId, Map<String, Long> counters) {
     /** Followed by the node's own id, or by that of a peer with which it had a link in either direction in the last 5 s. */
     public static final String RUNNING_NODE_PREFIX = "running_node_";
 
+    /** The replicas in {@code given-up/} of the node's data directory. */
+    public static final String GIVEN_UP_REPLICA_COUNT = "given_up_replica_count";
+
     /** Two zones alone support no cluster time if their clocks differ by a little more. */
     private static final long MAX_CLOCK_DIFFERENCE_MILLIS = 1_000;
 
@@ -47,6 +50,17 @@ public record NodeConditions(int nodeId, Map<String, Long> counters) {
                     .formatted(nodeId, getCounter(CLOCK_OFFSET_MILLIS)));
         }
         return problems;
+    }
+
+    /** Returns the report of saved replicas, which do not keep the node from serving. */
+    public List<String> listGivenUpProblems() {
+        long replicaCount = getCounter(GIVEN_UP_REPLICA_COUNT);
+        return replicaCount == 0
+                ? List.of()
+                : List.of(
+                        ("node %s has saved %s replica(s) in given-up/ of its data_directory, whose acknowledged writes"
+                                        + " `velocity node accept-data-loss` may have given up; move them elsewhere or delete them")
+                                .formatted(nodeId, replicaCount));
     }
 
     /** Returns why this node and {@code peer} cannot serve together, apart from their own problems. */

@@ -5,12 +5,16 @@ import com.nivaro.velocity.client.internal.call.FutureResults;
 import com.nivaro.velocity.client.internal.routing.Request;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.LossCommand;
+import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.ShardStatus;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -18,33 +22,47 @@ import java.util.stream.IntStream;
 public final class OperatorCalls {
     private OperatorCalls() {}
 
-    /** Sends a request of {@code type} to every replica on the nodes {@code nodeIds}, and waits for all of them. */
-    public static CompletableFuture<Void> sendToReplicas(Call call, FrameType type, List<Integer> nodeIds) {
+    /** Asks every replica for a checkpoint, except one that is moving to its node and may not exist yet. */
+    public static CompletableFuture<Void> writeCheckpoints(Call call) {
+        ClusterLayout layout = call.cluster().getLayout();
         List<CompletableFuture<Boolean>> answers = new ArrayList<>();
-        for (int nodeId : nodeIds) {
-            if (call.cluster().getLayout().getNodes().stream().noneMatch(node -> node.id() == nodeId)) {
-                throw new VelocityException(
-                        ErrorCode.INVALID_INPUT, "node id=%s is not in the cluster".formatted(nodeId));
-            }
-            List<Integer> partitions =
-                    new ArrayList<>(call.cluster().getLayout().getPartitions(nodeId, 0, 1));
-            if (type == FrameType.ACCEPT_DATA_LOSS && call.hasReplica(nodeId, ClusterLayout.METADATA_PARTITION)) {
-                partitions.add(ClusterLayout.METADATA_PARTITION);
-            }
-            if (type == FrameType.CHECKPOINT) {
-                // A replica that is moving here may not exist yet.
-                ClusterLayout layout = call.cluster().getLayout();
-                partitions.removeIf(partition -> !layout.getReplicas(partition).contains(layout.findNode(nodeId)));
-            }
-            for (int partition : partitions) {
-                answers.add(call.submitOperatorRequest(
-                        type, nodeId, partition, Request.NONE, (answer, answerPartition, answerNodeId) -> true));
+        for (int partition = 0; partition < layout.getPartitionCount(); partition++) {
+            for (NodeAddress node : layout.getReplicas(partition)) {
+                answers.add(sendToReplica(call, FrameType.CHECKPOINT, node.id(), partition, new ByteWriter(0)));
             }
         }
         // A checkpoint changes nothing that a caller can observe.
-        return type == FrameType.CHECKPOINT
-                ? CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
-                : requireAllParts(answers);
+        return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new));
+    }
+
+    public static CompletableFuture<Void> acceptDataLoss(Call call, LossCommand command) {
+        return sendToAllGroups(
+                call,
+                FrameType.ACCEPT_DATA_LOSS,
+                command.nodeId(),
+                body -> LossCommand.writeGivenUpNodeIds(body, command.givenUpNodeIds()));
+    }
+
+    /** Sends a command to every replica of {@code nodeId}, including that of the metadata group. */
+    private static CompletableFuture<Void> sendToAllGroups(
+            Call call, FrameType type, int nodeId, Consumer<ByteWriter> bodyEncoder) {
+        ClusterLayout layout = call.cluster().getLayout();
+        if (layout.findNode(nodeId) == null) {
+            throw new VelocityException(ErrorCode.INVALID_INPUT, "node id=%s is not in the cluster".formatted(nodeId));
+        }
+        List<CompletableFuture<Boolean>> answers = new ArrayList<>();
+        layout.streamGroups().filter(group -> layout.hasReplica(group, nodeId)).forEach(group -> {
+            ByteWriter body = new ByteWriter();
+            bodyEncoder.accept(body);
+            answers.add(sendToReplica(call, type, nodeId, group, body));
+        });
+        return requireAllParts(answers);
+    }
+
+    private static CompletableFuture<Boolean> sendToReplica(
+            Call call, FrameType type, int nodeId, int partition, ByteWriter body) {
+        return call.submitOperatorRequest(
+                type, nodeId, partition, Request.NONE, body, (answer, answerPartition, answerNodeId) -> true);
     }
 
     /** Waits for a command that consists of several requests. It fails with "no effect" only if none of them had one. */

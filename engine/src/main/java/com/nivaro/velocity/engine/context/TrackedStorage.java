@@ -7,6 +7,7 @@ import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.processor.state.ReplicaFlag;
 import com.nivaro.velocity.protocol.frame.BackupTicket;
+import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import java.util.List;
@@ -76,6 +77,11 @@ public final class TrackedStorage implements PartitionStorage {
     @Override
     public void writeCheckpoint(RecoveryPoint point, CheckpointCut cut, Consumer<Boolean> callback) {
         storage.writeCheckpoint(point, cut, trackWork(callback));
+    }
+
+    @Override
+    public void saveReplica(long firstIndex, LogPosition end, Consumer<Boolean> callback) {
+        storage.saveReplica(firstIndex, end, trackWork(callback));
     }
 
     @Override

@@ -3,6 +3,7 @@ package com.nivaro.velocity.engine.host;
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.processor.state.ReplicaFlag;
+import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import java.util.List;
@@ -39,6 +40,9 @@ public interface PartitionStorage {
      * failure the callback gets null and the old checkpoint is intact.
      */
     void fetchCheckpoint(int sourceNodeId, long minimumIndex, Consumer<@Nullable RestoredCheckpoint> callback);
+
+    /** See {@code RaftHost#saveReplica}. It must not run at the same time as {@link #fetchCheckpoint}. */
+    void saveReplica(long firstIndex, LogPosition end, Consumer<Boolean> callback);
 
     /** Returns whether damage has been found in the checkpoint, until {@link #fetchCheckpoint} replaces it. */
     boolean hasDamage();

@@ -16,6 +16,7 @@ import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.raft.FoundingReplicas;
 import com.nivaro.velocity.raft.context.RaftOptions;
 import com.nivaro.velocity.raft.log.LogEntry;
+import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.raft.log.RecoveredLog;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
@@ -174,6 +175,11 @@ final class BenchmarkShard implements ShardHost, ClientSession, PartitionStorage
         if (!areCheckpointsStalled) {
             completions.add(() -> callback.accept(true));
         }
+    }
+
+    @Override
+    public void saveReplica(long firstIndex, LogPosition end, Consumer<Boolean> callback) {
+        throw new UnsupportedOperationException("the benchmark accepts no data loss");
     }
 
     @Override

@@ -28,7 +28,7 @@ public final class CheckpointSources {
 
     /** Starts a fetch, unless one is running, because {@code peerId} lacks the entries up to {@code missingIndex}. */
     public void startFetch(int peerId, long missingIndex) {
-        if (context.checkpoints.canStartFetch(context.activeNanos)) {
+        if (context.checkpoints.canStartFetch(context.activeNanos) && context.discardGuard.tryAllowDiscard()) {
             fetchStartNanos = context.activeNanos;
             context.checkpoints.startFetch(
                     context.getOwnMask() == 0 ? selectLearnerSource(peerId) : peerId, missingIndex);

@@ -3,6 +3,8 @@ package com.nivaro.velocity.raft.context;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.upgrade.FeatureGate;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
+import com.nivaro.velocity.raft.log.LogPosition;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The effects of a {@code RaftReplica}. Every call is on the replica's thread, and none may block. */
@@ -74,6 +76,12 @@ public interface RaftHost {
      * RaftReplica#installCheckpoint} or {@code RaftReplica#onCheckpointFetchFailed}; nothing is applied in between.
      */
     void fetchCheckpoint(int sourceNodeId);
+
+    /**
+     * Saves the checkpoint and the durable entries from {@code firstIndex} to {@code end} where the replica never changes
+     * them. {@code callback} gets whether that has succeeded.
+     */
+    void saveReplica(long firstIndex, LogPosition end, Consumer<Boolean> callback);
 
     /** Returns whether the stored checkpoint is damaged or has diverged, until {@link #fetchCheckpoint} has replaced it. */
     default boolean hasDamagedCheckpoint() {

@@ -37,6 +37,7 @@ public final class ReplicaContext {
     public final FreshnessRounds rounds;
     public final CheckpointTracker checkpoints;
     public final CheckpointSources checkpointSources = new CheckpointSources(this);
+    public final DiscardGuard discardGuard = new DiscardGuard(this);
     public final OwnershipPenalty penalty = new OwnershipPenalty(this);
     public final ElectionBackoff electionBackoff;
     public final SplittableRandom random;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,9 @@ public final class RaftLog {
         /** The batch does not continue this log. */
         REJECTED,
         /** The batch contradicts a committed entry. */
-        DIVERGED
+        DIVERGED,
+        /** The batch replaces entries that may not be discarded yet. The log is unchanged. */
+        DEFERRED
     }
 
     private static final int INITIAL_CAPACITY = 64;
@@ -166,8 +169,8 @@ public final class RaftLog {
         addToMemory(entry, writes.recordWrite(storage.appendEntry(entry)));
     }
 
-    /** Adds the entries of {@code batch} that are new, replacing a suffix that conflicts with them. */
-    public MergeResult merge(EntryBatch batch) {
+    /** Adds the entries of {@code batch} that are new, replacing a suffix that conflicts with them if {@code canTruncate}. */
+    public MergeResult merge(EntryBatch batch, BooleanSupplier canTruncate) {
         LogPosition previous = batch.previous();
         if (previous.index() > lastIndex) {
             return MergeResult.REJECTED;
@@ -179,6 +182,9 @@ public final class RaftLog {
             if (entry.index() <= lastIndex && conflictsWith(entry.index(), entry.epoch())) {
                 if (entry.index() <= commitIndex) {
                     return MergeResult.DIVERGED;
+                }
+                if (!canTruncate.getAsBoolean()) {
+                    return MergeResult.DEFERRED;
                 }
                 truncateFrom(entry.index());
             }

@@ -361,9 +361,9 @@ public sealed interface Message {
     /**
      * The sender's durable state after the {@link GenerationRequest} of {@code nonce}.
      *
-     * @param isVouching whether the sender is a voter whose disk is verified or has a marker
+     * @param isConfirming whether the sender is a voter whose disk is verified or has a marker
      */
-    record GenerationResponse(long nonce, boolean isVerified, boolean isVouching, GenerationState state)
+    record GenerationResponse(long nonce, boolean isVerified, boolean isConfirming, GenerationState state)
             implements Message {
         static final int TYPE = 15;
 
@@ -375,7 +375,7 @@ public sealed interface Message {
         @Override
         public void write(ByteWriter writer) {
             writer.writeByte(TYPE).writeVarLong(epoch()).writeLong(nonce);
-            state.write(writer.writeBoolean(isVerified).writeBoolean(isVouching));
+            state.write(writer.writeBoolean(isVerified).writeBoolean(isConfirming));
         }
     }
 }

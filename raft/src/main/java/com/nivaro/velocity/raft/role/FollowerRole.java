@@ -6,6 +6,7 @@ import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.log.RaftLog;
 import com.nivaro.velocity.raft.message.Message.Acknowledgement;
 import com.nivaro.velocity.raft.message.Message.Append;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class FollowerRole implements Role {
     private final ReplicaContext context;
     private final RaftLog log;
+    private final BooleanSupplier canTruncate;
     private long session;
     private long matchIndex;
 
@@ -33,6 +35,7 @@ public final class FollowerRole implements Role {
     public FollowerRole(ReplicaContext context) {
         this.context = context;
         log = context.log;
+        canTruncate = context.discardGuard::tryAllowDiscard;
     }
 
     /** Returns whether the owner's log contradicts an entry that was committed here, as after accepted data loss. */
@@ -70,9 +73,11 @@ public final class FollowerRole implements Role {
         needsUnloadableCheckpoint =
                 append.hasFlag(Append.STATE_MISSING) && append.missingIndex() > log.getCommitIndex();
 
-        switch (log.merge(append.batch())) {
+        switch (log.merge(append.batch(), canTruncate)) {
             case ACCEPTED -> matchIndex = Math.max(matchIndex, append.batch().getLastIndex());
             case REJECTED -> reject(ownerNodeId, append);
+            // As after a lost message, the rejection of a later one makes the owner send the batch again.
+            case DEFERRED -> {}
             case DIVERGED -> hasDiverged = true;
         }
         if (hasDiverged) {

@@ -61,7 +61,7 @@ public final class CheckpointRepair {
             return;
         }
         ownGrantEndNanos = context.activeNanos + grantNanos;
-        if (grant.checkpointIndex() >= context.log.getAppliedIndex()) {
+        if (grant.checkpointIndex() >= context.log.getAppliedIndex() && context.discardGuard.tryAllowDiscard()) {
             ownGrantEndNanos = context.activeNanos;
             nextRequestNanos = context.activeNanos + RETRY_TIMEOUT_COUNT * grantNanos;
             context.checkpoints.startFetch(ownerNodeId, context.log.getAppliedIndex());

@@ -14,8 +14,8 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Lets the peers of a replica remember how far its disk has come, which exposes an old copy even if a marker vouches for
- * it. A peer replaces the generation that it has stored only by that of a history which contains it. Each side sends
+ * Lets the peers of a replica remember how far its disk has come, which exposes an old copy even if its marker is
+ * valid. A peer replaces the generation that it has stored only by that of a history which contains it. Each side sends
  * only durable state. See {@code journal/bugs/data-loss/return-to-previous-machine.md}.
  */
 public final class GenerationExchange {
@@ -30,7 +30,7 @@ public final class GenerationExchange {
     private final Set<Integer> comparedPeerIds = new HashSet<>();
 
     /** Those of them whose own disk is verified, or has a marker. */
-    private final Set<Integer> vouchingPeerIds = new HashSet<>();
+    private final Set<Integer> confirmingPeerIds = new HashSet<>();
 
     /** Senders that this replica's configuration and map may not list yet. */
     private final Set<Integer> senderIds = new TreeSet<>();
@@ -56,25 +56,25 @@ public final class GenerationExchange {
     }
 
     /** Returns whether {@code peerId} would know of a start of this replica on another machine, and knows of none. */
-    public boolean isVouchedBy(int peerId) {
-        return vouchingPeerIds.contains(peerId);
+    public boolean isConfirmedBy(int peerId) {
+        return confirmingPeerIds.contains(peerId);
     }
 
     public boolean hasStoredGeneration(int peerId) {
         return getState().peerGenerations().containsKey(peerId);
     }
 
-    public boolean isVouched() {
-        return !vouchingPeerIds.isEmpty();
+    public boolean isConfirmed() {
+        return !confirmingPeerIds.isEmpty();
     }
 
     /**
-     * Lets a verified voter vouch although its log may lack its own promotion. It takes itself for a learner until an
+     * Lets a verified voter confirm a marker although its log may lack its own promotion. It takes itself for a learner until an
      * owner is elected, and it has stored the same generations as if it had that entry.
      */
     void addLaggingVoter(int peerId) {
         if (echoesByPeer.containsKey(peerId)) {
-            vouchingPeerIds.add(peerId);
+            confirmingPeerIds.add(peerId);
         }
     }
 
@@ -113,9 +113,10 @@ public final class GenerationExchange {
     public boolean receiveRequest(int peerId, GenerationRequest request) {
         boolean isOld = compareStates(peerId, request.isVerified(), request.state());
         requestComparison(peerId);
-        boolean isVouching = !isOld && context.getOwnMask() != 0 && (context.isVerified || context.hasMarker());
+        boolean isConfirming = !isOld && context.getOwnMask() != 0 && (context.isVerified || context.hasMarker());
         context.sendWhenDurable(
-                peerId, new GenerationResponse(request.nonce(), context.isVerified && !isOld, isVouching, getState()));
+                peerId,
+                new GenerationResponse(request.nonce(), context.isVerified && !isOld, isConfirming, getState()));
         return isOld;
     }
 
@@ -134,8 +135,8 @@ public final class GenerationExchange {
             senderIds.remove(peerId);
             if (echo != null) {
                 echoesByPeer.put(peerId, echo);
-                if (response.isVouching()) {
-                    vouchingPeerIds.add(peerId);
+                if (response.isConfirming()) {
+                    confirmingPeerIds.add(peerId);
                 }
             }
         }
@@ -196,7 +197,7 @@ public final class GenerationExchange {
         startGenerationAfter(
                 Math.max(remembered.number(), state.history().getLatest().number()));
         comparedPeerIds.clear();
-        vouchingPeerIds.clear();
+        confirmingPeerIds.clear();
         return true;
     }
 

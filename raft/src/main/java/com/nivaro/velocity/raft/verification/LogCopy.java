@@ -61,7 +61,11 @@ public final class LogCopy {
         }
         EntryBatch batch = response.batch();
         LogPosition lastBefore = log.getLastPosition();
-        boolean isAccepted = log.merge(batch) == RaftLog.MergeResult.ACCEPTED;
+        RaftLog.MergeResult result = log.merge(batch, context.discardGuard::tryAllowDiscard);
+        if (result == RaftLog.MergeResult.DEFERRED) {
+            return false;
+        }
+        boolean isAccepted = result == RaftLog.MergeResult.ACCEPTED;
         LogPosition hint = isAccepted
                 ? log.getPosition(Math.max(log.getBaseIndex(), batch.getLastIndex()))
                 : log.findHint(batch.previous());

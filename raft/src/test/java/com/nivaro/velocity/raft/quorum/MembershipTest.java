@@ -90,7 +90,9 @@ class MembershipTest {
                 0);
         assertThat(log.configurations.getLatest().getVoterIds()).isEqualTo(ALL_IDS);
 
-        log.merge(new EntryBatch(LogPosition.START, List.of(new LogEntry(1, 2, new byte[] {EntryType.EPOCH_START}))));
+        log.merge(
+                new EntryBatch(LogPosition.START, List.of(new LogEntry(1, 2, new byte[] {EntryType.EPOCH_START}))),
+                () -> true);
         assertThat(log.configurations.getLatest().getVoterIds()).containsExactly(1, 2);
     }
 

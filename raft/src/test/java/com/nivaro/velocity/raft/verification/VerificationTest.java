@@ -15,6 +15,7 @@ import com.nivaro.velocity.raft.log.HardState;
 import com.nivaro.velocity.raft.log.StoredState;
 import com.nivaro.velocity.raft.message.Message;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class VerificationTest {
@@ -81,7 +82,7 @@ class VerificationTest {
         assertThat(group.findOwner()).isEmpty();
         assertThat(group.getReplica(1).getProblem()).contains("majority", COMMAND);
 
-        group.getReplica(1).acceptDataLoss();
+        group.getReplica(1).acceptDataLoss(Set.of());
         group.commitValue(2);
         group.runForMillis(100);
         assertThat(group.nodes).allMatch(node -> node.isMarkedVerified && node.appliedValues.equals(List.of(1, 2)));
@@ -96,7 +97,7 @@ class VerificationTest {
         assertThat(group.nodes).noneMatch(node -> node.isMarkedVerified);
         assertThat(group.getReplica(1).getProblem()).contains("acknowledged writes may be lost", COMMAND);
 
-        group.nodes.forEach(node -> node.replica.acceptDataLoss());
+        group.nodes.forEach(node -> node.replica.acceptDataLoss(Set.of()));
         group.commitValue(2);
         assertThat(group.waitForOwner().replica.getEpoch()).isGreaterThan(Timelines.EPOCHS_PER_TIMELINE);
     }
@@ -114,7 +115,7 @@ class VerificationTest {
         assertThat(group.findOwner()).isEmpty();
         assertThat(group.getReplica(1).getProblem()).contains("acknowledged writes may be lost", COMMAND);
 
-        group.getReplica(1).acceptDataLoss();
+        group.getReplica(1).acceptDataLoss(Set.of());
         group.commitValue(3);
         group.runForMillis(100);
         assertThat(group.nodes).allMatch(node -> node.isMarkedVerified && node.appliedValues.equals(List.of(1, 3)));
@@ -149,7 +150,7 @@ class VerificationTest {
         assertThat(group.findOwner()).isEmpty();
         assertThat(group.getReplica(2).getProblem()).contains("acknowledged writes may be lost");
 
-        group.getReplica(2).acceptDataLoss();
+        group.getReplica(2).acceptDataLoss(Set.of());
         group.commitValue(3);
         assertThat(group.waitForOwner().appliedValues).containsExactly(1, 3);
     }
@@ -159,7 +160,7 @@ class VerificationTest {
         TestGroup group = TestGroup.startGroup();
         for (int nodeId = 1; nodeId <= 2; nodeId++) {
             group.getNode(nodeId).startWithEmptyDisk();
-            group.getReplica(nodeId).acceptDataLoss();
+            group.getReplica(nodeId).acceptDataLoss(Set.of());
         }
         group.commitValue(2);
         assertThat(group.waitForOwner().appliedValues).containsExactly(1, 2);
@@ -173,7 +174,7 @@ class VerificationTest {
         group.isolateNode(1);
         group.getNode(2).startWithEmptyDisk();
         group.runForMillis(1_000);
-        group.getReplica(2).acceptDataLoss();
+        group.getReplica(2).acceptDataLoss(Set.of(1));
         group.commitValue(3);
         assertThat(group.waitForOwner().appliedValues).containsExactly(1, 3);
 

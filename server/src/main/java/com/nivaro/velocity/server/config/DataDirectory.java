@@ -61,6 +61,10 @@ public final class DataDirectory implements AutoCloseable {
         return path.resolve("wal");
     }
 
+    public Path getGivenUpDirectory() {
+        return path.resolve("given-up");
+    }
+
     public Path getMetadataFile() {
         return getMetadataFile(path);
     }

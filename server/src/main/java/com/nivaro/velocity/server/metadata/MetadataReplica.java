@@ -7,6 +7,7 @@ import com.nivaro.velocity.protocol.upgrade.FeatureGate;
 import com.nivaro.velocity.raft.RaftReplica;
 import com.nivaro.velocity.raft.context.RaftHost;
 import com.nivaro.velocity.raft.context.RaftOptions;
+import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.raft.quorum.Membership;
 import com.nivaro.velocity.server.metadata.MetadataMessenger.MessageType;
@@ -142,6 +143,12 @@ final class MetadataReplica implements RaftHost {
     @Override
     public void onOwnerChanged(int ownerNodeId, long epoch) {
         commands.failSubmissions();
+    }
+
+    /** The group holds no event or decision, and {@link LossRecovery} takes a newer state from any node that has one. */
+    @Override
+    public void saveReplica(long firstIndex, LogPosition end, Consumer<Boolean> callback) {
+        callback.accept(true);
     }
 
     @Override

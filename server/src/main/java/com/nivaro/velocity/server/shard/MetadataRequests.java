@@ -2,6 +2,7 @@ package com.nivaro.velocity.server.shard;
 
 import com.nivaro.velocity.engine.host.ClientSession;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.LossCommand;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.SourceRegistration;
@@ -11,9 +12,9 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Responses;
-import com.nivaro.velocity.raft.RaftReplica;
 import com.nivaro.velocity.server.metadata.ClusterView;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -61,8 +62,9 @@ final class MetadataRequests {
             case MARK_HISTORY ->
                 registerSource(session, requestId, deadlineNanos, MetadataCommand.RegisterSource.readBody(body));
             case ACCEPT_DATA_LOSS -> {
+                Set<Integer> givenUpNodeIds = LossCommand.readGivenUpNodeIds(body);
                 pendingCount++;
-                metadata.runWithRaft(RaftReplica::acceptDataLoss);
+                metadata.runWithRaft(raft -> raft.acceptDataLoss(givenUpNodeIds));
                 metadata.runWithService(service ->
                         sendResponse(session, response -> Responses.writeAnswer(response, requestId, writer -> {})));
             }

@@ -7,6 +7,7 @@ import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.processor.state.ReplicaFlag;
 import com.nivaro.velocity.protocol.MonotonicClock;
+import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.server.backup.BackupServer;
@@ -37,6 +38,7 @@ public final class ReplicaStorage implements PartitionStorage {
     private enum Work {
         CHECKPOINT("write a checkpoint"),
         RESTORE("load a copied checkpoint"),
+        SAVE("save the entries that a later timeline replaces"),
         LOOKUP("read stored records"),
         FLAGS("store the result of a comparison of replicas"),
         MAINTENANCE("merge stored records");
@@ -61,6 +63,7 @@ public final class ReplicaStorage implements PartitionStorage {
     private final LogStorage log;
     private final StorageThreads threads;
     private final CheckpointTransfers transfers;
+    private final GivenUpReplicas givenUp;
     private final Executor shardExecutor;
     private final BackupStorage backupStorage;
     private final Map<Work, String> failuresByWork = new ConcurrentSkipListMap<>();
@@ -75,12 +78,14 @@ public final class ReplicaStorage implements PartitionStorage {
             StorageThreads threads,
             CheckpointTransfers transfers,
             BackupServer backups,
+            GivenUpReplicas givenUp,
             Executor shardExecutor) {
         this.stored = stored;
         recoveredFlags = stored.store().getFlagFiles().readFlags();
         this.log = log;
         this.threads = threads;
         this.transfers = transfers;
+        this.givenUp = givenUp;
         this.shardExecutor = shardExecutor;
         backupStorage = backups.createStorage(stored.partition(), stored.store(), shardExecutor);
         startMaintenance();
@@ -213,6 +218,14 @@ public final class ReplicaStorage implements PartitionStorage {
             } else {
                 shardExecutor.execute(() -> callback.accept(null));
             }
+        });
+    }
+
+    @Override
+    public void saveReplica(long firstIndex, LogPosition end, Consumer<Boolean> callback) {
+        threads.fetchPool.execute(() -> {
+            boolean isSaved = tryRun(Work.SAVE, () -> givenUp.saveReplica(stored, log, shardExecutor, firstIndex, end));
+            shardExecutor.execute(() -> callback.accept(isSaved));
         });
     }
 

@@ -113,9 +113,9 @@ final class LookupFailureTest {
                 .orElseThrow();
     }
 
-    @SuppressWarnings("NullAway") // A lookup uses neither the log nor transfers.
+    @SuppressWarnings("NullAway") // A lookup uses neither the log nor transfers or saved replicas.
     private static ReplicaStorage createReplica(PartitionStore store, StorageThreads threads, BackupServer backups) {
         return new ReplicaStorage(
-                new StoredPartition(0, 1, SCHEMA, store), null, threads, null, backups, Runnable::run);
+                new StoredPartition(0, 1, SCHEMA, store), null, threads, null, backups, null, Runnable::run);
     }
 }

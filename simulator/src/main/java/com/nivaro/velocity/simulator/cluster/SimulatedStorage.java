@@ -13,6 +13,7 @@ import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.processor.state.ReplicaFlag;
 import com.nivaro.velocity.raft.log.LogEntry;
+import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.simulator.filesystem.FileFault;
@@ -158,6 +159,14 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
                 startMaintenance();
                 callback.accept(true);
             };
+        });
+    }
+
+    @Override
+    public void saveReplica(long firstIndex, LogPosition end, Consumer<Boolean> callback) {
+        runUpdate(40 * MILLISECOND, () -> {
+            cluster.countEvent("saved_replicas");
+            return () -> callback.accept(true);
         });
     }
 

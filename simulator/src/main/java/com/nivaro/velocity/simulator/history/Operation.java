@@ -2,6 +2,7 @@ package com.nivaro.velocity.simulator.history;
 
 import com.nivaro.velocity.protocol.Position;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A request. Event ids and idempotency keys are numbers, which {@link WireFormat} turns into strings. */
@@ -111,7 +112,11 @@ public sealed interface Operation {
     }
 
     /** The operator command for the partition of {@code key}. */
-    record AcceptDataLoss(String key) implements Operation {
+    record AcceptDataLoss(String key, Set<Integer> givenUpNodeIds) implements Operation {
+        public AcceptDataLoss(String key) {
+            this(key, Set.of());
+        }
+
         @Override
         public String getRoutingKey() {
             return key;

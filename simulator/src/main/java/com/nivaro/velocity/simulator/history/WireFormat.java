@@ -2,6 +2,7 @@ package com.nivaro.velocity.simulator.history;
 
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.LossCommand;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
@@ -123,7 +124,8 @@ public final class WireFormat {
                         .writeVarLong(read.skipCount())
                         .writeVarLong(Limits.MAX_OUTCOME_FEED_COUNT)
                         .writeBoolean(true);
-            case AcceptDataLoss _, FenceDecisions _ -> {}
+            case AcceptDataLoss command -> LossCommand.writeGivenUpNodeIds(writer, command.givenUpNodeIds());
+            case FenceDecisions _ -> {}
         }
         writer.endLengthPrefix(prefixOffset);
         return writer.toByteArray();

@@ -2,6 +2,7 @@ package com.nivaro.velocity.testkit.faults;
 
 import com.nivaro.velocity.client.ClusterStatus;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.client.admin.NodeConditions;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.SchemaSource;
@@ -64,18 +65,16 @@ final class ClusterProbe implements AutoCloseable {
         }
     }
 
-    /** Returns true once the status keeps asking to accept data loss, and false if the cluster recovers by itself. */
+    /** Returns true once the last status asks to accept data loss, and false if the cluster recovers by itself. */
     boolean waitUntilOperatorIsNeeded() {
-        Predicate<ClusterStatus> isRecovered = status -> findProblems(status).isEmpty();
-        if (!waitForStatus(
-                getRecoveryTimeout(),
-                isRecovered.or(status -> findWaitingNodeId(status).isPresent()))) {
-            throw new IllegalStateException("the status does not ask for the operator: " + lastStatus.problems());
+        if (!waitForRequestOrRecovery()
+                || waitForStatus(OPERATOR_DELAY, status -> findProblems(status).isEmpty())) {
+            return false;
         }
-        return !waitForStatus(OPERATOR_DELAY, isRecovered);
+        return findWaitingNodeId(lastStatus).isPresent() || waitForRequestOrRecovery();
     }
 
-    /** Accepts data loss on the first node for which the last status asked for it. */
+    /** Accepts data loss on the first node for which the last status asked for it. All nodes run, so it gives up none. */
     void acceptDataLoss() {
         client.acceptDataLoss(findWaitingNodeId(lastStatus)
                 .orElseThrow(() -> new IllegalStateException(
@@ -184,12 +183,32 @@ final class ClusterProbe implements AutoCloseable {
         return BASE_RECOVERY_TIMEOUT.plusSeconds(measureDisk() / CLUSTER_BYTES_PER_RECOVERY_SECOND);
     }
 
+    /** Returns whether the last status asks to accept data loss. */
+    private boolean waitForRequestOrRecovery() {
+        if (!waitForStatus(
+                getRecoveryTimeout(),
+                status -> findProblems(status).isEmpty()
+                        || findWaitingNodeId(status).isPresent())) {
+            throw new IllegalStateException("the status does not ask for the operator: " + lastStatus.problems());
+        }
+        return findWaitingNodeId(lastStatus).isPresent();
+    }
+
     private boolean waitForStatus(Duration timeout, Predicate<ClusterStatus> condition) {
         return supervisor.superviseUntil(timeout, () -> {
             supervisor.superviseFor(STATUS_INTERVAL);
             lastStatus = client.getStatus();
+            deleteSavedReplicas();
             return condition.test(lastStatus);
         });
+    }
+
+    /** A replica that lags or has uncommitted entries is saved too. The audit shows whether a write was lost. */
+    private void deleteSavedReplicas() {
+        lastStatus.nodes().stream()
+                .filter(node -> node.counters().getOrDefault(NodeConditions.GIVEN_UP_REPLICA_COUNT, 0L) > 0)
+                .map(node -> supervisor.getCluster().getNode(node.id()).dataDirectory())
+                .forEach(dataDirectory -> Directories.deleteTree(Path.of(dataDirectory, "given-up")));
     }
 
     private static Stream<ClusterStatus.Partition> streamGroups(ClusterStatus status) {

@@ -147,8 +147,12 @@ public record Call(
     /** Sends a request with an empty body to the shard of {@code partition}, or to {@code shardIndex} if it is set. */
     public <T> CompletableFuture<T> submitOperatorRequest(
             FrameType type, int nodeId, int partition, int shardIndex, Request.Decoder<T> decoder) {
-        Request<T> request =
-                new Request<>(Request.Kind.OPERATOR, type, partition, new ByteWriter(0), deadlineNanos, decoder);
+        return submitOperatorRequest(type, nodeId, partition, shardIndex, new ByteWriter(0), decoder);
+    }
+
+    public <T> CompletableFuture<T> submitOperatorRequest(
+            FrameType type, int nodeId, int partition, int shardIndex, ByteWriter body, Request.Decoder<T> decoder) {
+        Request<T> request = new Request<>(Request.Kind.OPERATOR, type, partition, body, deadlineNanos, decoder);
         request.pinnedNodeId = nodeId;
         request.shardIndex = shardIndex;
         return submitter.submit(request);

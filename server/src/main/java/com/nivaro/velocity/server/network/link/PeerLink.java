@@ -235,8 +235,12 @@ final class PeerLink {
             if (NodeHello.isRefusalByTarget(exception)) {
                 detector.recordBytes();
             }
-            logRejection(String.valueOf(exception.getMessage()));
-            retryDelayNanos = REJECTION_DELAY_NANOS;
+            if (NodeHello.reportsStart(exception)) {
+                retryDelayNanos = ATTEMPT_INTERVAL_NANOS;
+            } else {
+                logRejection(String.valueOf(exception.getMessage()));
+                retryDelayNanos = REJECTION_DELAY_NANOS;
+            }
             channel.close();
         }
 

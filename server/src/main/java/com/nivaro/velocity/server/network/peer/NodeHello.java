@@ -29,6 +29,7 @@ public final class NodeHello {
     // These texts are part of the protocol: their error code is also that of refusals by the expected node.
     private static final String OTHER_CLUSTER_TEXT = "differ in cluster_id, partition_count or secret_file";
     private static final String OTHER_NODE_TEXT = "at the address of node";
+    private static final String STARTING_TEXT = "is starting, and recovers its data";
 
     private final NodeConfig config;
     private final byte[] fingerprint;
@@ -101,6 +102,15 @@ public final class NodeHello {
         return message.startsWith(REFUSAL_PREFIX)
                 && !message.contains(OTHER_CLUSTER_TEXT)
                 && !message.contains(OTHER_NODE_TEXT);
+    }
+
+    public static VelocityException createStartRefusal(int nodeId) {
+        return new VelocityException(ErrorCode.NO_QUORUM, "node %s %s".formatted(nodeId, STARTING_TEXT));
+    }
+
+    /** Returns whether {@code failure}, from {@link #requireAcceptance}, is that of {@link #createStartRefusal}. */
+    public static boolean reportsStart(MalformedDataException failure) {
+        return String.valueOf(failure.getMessage()).endsWith(STARTING_TEXT);
     }
 
     /** The text is part of the protocol: its error code is also that for a node that has not been added yet. */
