@@ -107,7 +107,11 @@ public final class Aggregates {
                 List.copyOf(names), values.toArray(), List.copyOf(cappedNames), List.copyOf(incompleteNames));
     }
 
-    /** Returns the aggregates that were added to a live schema, and may still lack events from before that. */
+    Aggregates markAllIncomplete() {
+        return new Aggregates(names, values, cappedNames, names);
+    }
+
+    /** Returns the aggregates that may lack events: those added to a live schema, and all while the clocks disagree. */
     public List<String> getIncompleteNames() {
         return incompleteNames;
     }

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.client;
 
 import com.nivaro.velocity.client.admin.BackupProblems;
+import com.nivaro.velocity.client.admin.ClockProblems;
 import com.nivaro.velocity.client.admin.MoveProblems;
 import com.nivaro.velocity.client.admin.NodeConditions;
 import com.nivaro.velocity.client.admin.OperatorCalls;
@@ -123,6 +124,7 @@ final class StatusMerger {
         List<Map<String, Long>> nodeCounters =
                 nodes.stream().map(ClusterStatus.Node::counters).toList();
         problems.addAll(SchemaProblems.listProblems(nodeCounters));
+        problems.addAll(ClockProblems.listProblems(nodeCounters));
         problems.addAll(BackupProblems.listProblems(nodeCounters));
         Map<Integer, Map<String, Long>> countersByNodeId = new TreeMap<>();
         nodes.forEach(node -> countersByNodeId.put(node.id(), node.counters()));

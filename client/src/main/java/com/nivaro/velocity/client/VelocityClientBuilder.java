@@ -24,6 +24,7 @@ public final class VelocityClientBuilder {
     private Duration timeout = Duration.ofSeconds(2);
     private ThreadFactory threadFactory = new DefaultThreadFactory("velocity-client", true);
     private boolean readYourWrites;
+    private boolean checksClock = true;
     private int maxInFlight = 65_536;
     private @Nullable ClientTls tls;
     private @Nullable Credential credential;
@@ -65,6 +66,16 @@ public final class VelocityClientBuilder {
      */
     public VelocityClientBuilder readYourWrites(boolean enabled) {
         readYourWrites = enabled;
+        return this;
+    }
+
+    /**
+     * Sets whether nodes compare this machine's wall clock with cluster time, as they do by default. Beyond their
+     * {@code clock_tolerance}, aggregates are then named as incomplete, and decisions fail with {@code NO_QUORUM}. Turn it off only
+     * on a machine whose clock is known to be wrong.
+     */
+    public VelocityClientBuilder checkClock(boolean enabled) {
+        checksClock = enabled;
         return this;
     }
 
@@ -137,9 +148,18 @@ public final class VelocityClientBuilder {
         Handshake handshake = new Handshake(
                 tls == null ? null : tls::createEngine,
                 credential == null ? null : credential.getSecret(),
-                credential == null ? receiver -> {} : credential::requirePlaintextAllowed);
+                credential == null ? receiver -> {} : credential::requirePlaintextAllowed,
+                checksClock);
         return new ClientOptions(
-                servers, zone, timeout, threadFactory, readYourWrites, maxInFlight, handshake, observer);
+                servers,
+                zone,
+                timeout,
+                threadFactory,
+                readYourWrites,
+                maxInFlight,
+                handshake,
+                ClockLabels::labelAnswer,
+                observer);
     }
 
     /** Parses {@code host:port}, without resolving the host. */

@@ -45,7 +45,8 @@ public final class ResponseTarget implements FuzzTarget {
                 Thread::new,
                 true,
                 10,
-                new Handshake(null, null, receiver -> {}),
+                new Handshake(null, null, receiver -> {}, false),
+                ClockLabels::labelAnswer,
                 null));
         submitter.close(Duration.ZERO);
         Call call = new Call(submitter, cluster, 0);

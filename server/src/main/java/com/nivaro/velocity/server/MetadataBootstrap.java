@@ -17,6 +17,7 @@ import com.nivaro.velocity.server.metadata.MetadataSnapshot;
 import com.nivaro.velocity.server.metrics.MetricsRegistry;
 import com.nivaro.velocity.server.metrics.NodeMetrics;
 import com.nivaro.velocity.server.network.Acceptor;
+import com.nivaro.velocity.server.network.CallerClocks;
 import com.nivaro.velocity.server.network.NetworkContext;
 import com.nivaro.velocity.server.network.peer.NodeHello;
 import com.nivaro.velocity.server.network.peer.PeerAddresses;
@@ -96,8 +97,16 @@ final class MetadataBootstrap {
                         emptyNode)) {
             NodeMetrics.registerEmptyNode(registry);
             acceptor.startListening();
-            try (HttpGateway _ =
-                    HttpGateway.start(config.httpAddress(), localServer, zone, tls, security, registry, () -> false)) {
+            try (HttpGateway _ = HttpGateway.start(
+                    config.httpAddress(),
+                    localServer,
+                    zone,
+                    tls,
+                    security,
+                    new CallerClocks(
+                            config.clockToleranceMillis(), config.environment().wallClock()),
+                    registry,
+                    () -> false)) {
                 do {
                     emptyNode.serveInitialization(RETRY_DELAY);
                     if (tls != null) {

@@ -261,6 +261,7 @@ public final class Node implements AutoCloseable {
                         .servers(localServer)
                         .zone(self.zone())
                         .tls(tls)
+                        .checkClock(false)
                         .credential(security.getNodeCredential())::build);
         NodeMetrics metrics = new NodeMetrics(context, monitor, shards, shardMetrics);
         metrics.registerCollectors(registry);
@@ -268,7 +269,14 @@ public final class Node implements AutoCloseable {
         repeatTask(scheduler, metrics::updateHistory, SLOW_TASK_INTERVAL);
         NodeReadiness readiness = new NodeReadiness(shards, () -> servesPartition(view.getLayout()));
         HttpGateway started = register(HttpGateway.start(
-                config.httpAddress(), localServer, self.zone(), tls, security, registry, readiness::isReady));
+                config.httpAddress(),
+                localServer,
+                self.zone(),
+                tls,
+                security,
+                context.callerClocks(),
+                registry,
+                readiness::isReady));
         gateway = started;
         repeatTask(scheduler, () -> readiness.checkContact(started::getStatusAsync), SLOW_TASK_INTERVAL);
         if (pinner != null) {

@@ -3,6 +3,7 @@ package com.nivaro.velocity.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.client.VelocityClientBuilder;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
@@ -274,11 +275,14 @@ public final class InProcessCluster implements AutoCloseable {
     }
 
     public VelocityClient connectClient() {
+        return createClientBuilder().connect();
+    }
+
+    public VelocityClientBuilder createClientBuilder() {
         return VelocityClient.builder()
                 .servers(NODE_IDS.stream().map(id -> "127.0.0.1:" + getPort(id)).collect(Collectors.joining(",")))
                 .zone("a")
-                .timeout(WAIT_TIMEOUT)
-                .connect();
+                .timeout(WAIT_TIMEOUT);
     }
 
     /** Fails if a replica has diverged, which the cluster would otherwise repair unnoticed. */

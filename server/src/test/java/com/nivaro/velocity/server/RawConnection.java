@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.ClientHello;
+import com.nivaro.velocity.protocol.frame.ClockFrames;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Hello;
 import java.io.IOException;
@@ -21,7 +22,7 @@ public final class RawConnection {
 
     public static ByteWriter createClientHello(String credential, int shardIndex) {
         ByteWriter writer = new ByteWriter();
-        new ClientHello(credential).writeFrame(writer, new Hello(Hello.Role.CLIENT, shardIndex));
+        new ClientHello(credential, ClockFrames.NO_MILLIS).writeFrame(writer, new Hello(Hello.Role.CLIENT, shardIndex));
         return writer;
     }
 

@@ -2,7 +2,6 @@ package com.nivaro.velocity.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.simulator.cluster.Scheduler;
 import com.nivaro.velocity.simulator.cluster.SimulatedNode;
@@ -16,7 +15,10 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** The known issues of {@code docs/develop/clocks.md}: faults that no clock of the cluster contradicts while they last. */
+/**
+ * What still holds for a caller that sends no time, under faults that no clock of the cluster contradicts. The server's {@code
+ * CallerClockTest} has the same faults with a caller that does.
+ */
 class UndetectableClockFaultsTest {
     private static final long DAY_MILLIS = 86_400_000;
 
@@ -28,21 +30,20 @@ class UndetectableClockFaultsTest {
     }
 
     @Test
-    @ExpectedToFail(message = "the answer is labelled or counts the event")
-    void labelsAnswersWhileAllClocksAreFastFromTheStart() {
+    void answersExactlyForItsOwnTimeWhileAllClocksAreFastFromTheStart() {
         startCluster(DAY_MILLIS);
         Append charge = scenario.createCharge(5);
         Appended answer =
                 scenario.append(new Append(charge.id(), charge.card(), charge.merchant(), 5, getTrueMillis()));
 
-        assertThat(answer.aggregates().isTimeUncertain() || answer.values().getFirst() == 1)
-                .as("the answer is labelled or counts the event")
-                .isTrue();
+        assertThat(answer.asOf()).as("as_of shows the error").isGreaterThan(getTrueMillis() + DAY_MILLIS - 2_000);
+        assertThat(answer.values().getFirst())
+                .as("the count in the window that ends at as_of")
+                .isZero();
     }
 
     @Test
-    @ExpectedToFail(message = "the append after the repair")
-    void acceptsEventsAfterEventsOfAWrongTimeHaveExpired() {
+    void refusesEventsThatCouldRepeatOnesThatHaveExpiredAtAWrongTime() {
         startCluster(DAY_MILLIS);
         assertThat(appendExpiringEvent(1, getTrueMillis() + DAY_MILLIS)).isInstanceOf(Response.Stored.class);
         scenario.runForMillis(6_000);
@@ -50,17 +51,14 @@ class UndetectableClockFaultsTest {
         scenario.runForMillis(1_000);
 
         Response response = appendExpiringEvent(2, getTrueMillis());
-        if (response instanceof Response.Refusal refusal) {
-            // Any other refusal must not pass for the expected failure.
+        assertThat(response).isInstanceOfSatisfying(Response.Refusal.class, refusal -> {
             assertThat(refusal.code()).isEqualTo(ErrorCode.INVALID_INPUT);
             assertThat(refusal.message()).contains("an earlier retention has expired events");
-        }
-        assertThat(response).as("the append after the repair").isInstanceOf(Response.Stored.class);
+        });
     }
 
     @Test
-    @ExpectedToFail(message = "the read beyond its bound")
-    void refusesAStaleReadAfterASuspensionWhileCutOff() {
+    void marksAReadAsStaleAfterASuspensionWhileCutOff() {
         startCluster(0);
         SimulatedNode node = scenario.cluster.getNode(3);
         scenario.runForMillis(200);
@@ -72,8 +70,15 @@ class UndetectableClockFaultsTest {
         node.getWallClock().setRate(1);
         node.getMonotonicClock().setRate(1);
 
-        assertThat(scenario.sendOnce(new ReadAggregates(false, scenario.findKey(0), new Bounds(500, List.of())), 3))
-                .as("the read beyond its bound")
+        String key = scenario.findKey(0);
+        assertThat(scenario.sendOnce(new ReadAggregates(false, key, new Bounds(500, List.of())), 3))
+                .isInstanceOfSatisfying(Response.Aggregates.class, answer -> {
+                    assertThat(answer.header().isStale()).isTrue();
+                    assertThat(answer.header().asOf())
+                            .as("as_of shows the lost time")
+                            .isLessThan(getTrueMillis() - 4_000);
+                });
+        assertThat(scenario.sendOnce(new ReadAggregates(false, key, Bounds.LINEARIZABLE), 3))
                 .isInstanceOf(Response.Refusal.class);
     }
 

@@ -32,6 +32,9 @@ public final class ClusterOptions {
     @Option(names = "--allow-plaintext", description = "Send the credential to other hosts without TLS.")
     private boolean allowsPlaintext;
 
+    @Option(names = "--ignore-clock", description = "Do not compare this machine's clock with cluster time.")
+    private boolean ignoresClock;
+
     @Option(names = "--json", description = "Print the result as JSON.")
     private boolean json;
 
@@ -83,6 +86,7 @@ public final class ClusterOptions {
                 .servers(getServers())
                 .tls(createClientTls())
                 .credential(createCredential())
+                .checkClock(!ignoresClock)
                 .timeout(timeout);
     }
 

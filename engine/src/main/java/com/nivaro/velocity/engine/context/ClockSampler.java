@@ -84,6 +84,9 @@ public final class ClockSampler {
         wallOffsetNanos = Math.min(wallOffsetNanos, offsetNanos);
         highestNanos = Math.max(highestNanos, nowNanos);
         clock.update(wallMillis, nowNanos);
+        if (clock.isKnown()) {
+            host.onClusterTime(clock.getTimeMillis(), nowNanos);
+        }
         return nowNanos;
     }
 

@@ -20,6 +20,9 @@ public interface ShardHost {
 
     long getWallMillis();
 
+    /** Reports cluster time at the monotonic instant {@code nowNanos}, in each iteration in which it is known. */
+    default void onClusterTime(long timeMillis, long nowNanos) {}
+
     /**
      * Returns the buffer for whole frames to {@code Shard#receivePeerFrame} on any shard of another node. The host
      * sends it after the poll, or drops it if the link is down.

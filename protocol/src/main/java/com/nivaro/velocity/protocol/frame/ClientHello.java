@@ -9,8 +9,9 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
  * What follows {@link Hello} on a connection with the role {@code CLIENT} or {@code INITIALIZATION}.
  *
  * @param credential empty for none
+ * @param wallMillis the sender's wall clock, which a creation of the cluster compares with the nodes', or {@link ClockFrames#NO_MILLIS}
  */
-public record ClientHello(String credential) {
+public record ClientHello(String credential, long wallMillis) {
     private static final String OLDEST_CLIENT_RELEASE = "0.3.0";
 
     /** The client looks up the quoted spelling of an idempotency key, and it accepts {@code CLOCK} frames. */
@@ -28,7 +29,7 @@ public record ClientHello(String credential) {
                                 .formatted(OLDEST_CLIENT_RELEASE));
             }
         }
-        return new ClientHello(credential);
+        return new ClientHello(credential, ClockFrames.readMillis(reader));
     }
 
     /** Writes the whole {@code HELLO} frame . */
@@ -39,7 +40,7 @@ public record ClientHello(String credential) {
         for (int index = 0; index < REQUIRED_FLAG_COUNT; index++) {
             writer.writeBoolean(true);
         }
-        writer.endLengthPrefix(prefixOffset);
+        writer.writeLong(wallMillis).endLengthPrefix(prefixOffset);
     }
 
     /** Omits the credential, which is a secret. */

@@ -42,12 +42,18 @@ public record NodeConfig(
         long walSizeLimitBytes,
         long scrubIntervalMillis,
         long shutdownDelayMillis,
+        long clockToleranceMillis,
         NodeEnvironment environment) {
     private static final int MAX_SHARD_COUNT = 256;
     private static final int MAX_DEFAULT_SHARD_COUNT = 16;
 
     /** By default, HAProxy drops a server after three failed probes that are 2 s apart. */
     private static final long DEFAULT_SHUTDOWN_DELAY_MILLIS = 7_000;
+
+    private static final long DEFAULT_CLOCK_TOLERANCE_MILLIS = 5_000;
+
+    /** Cluster time can trail correct clocks by the age of a sample. */
+    private static final long MIN_CLOCK_TOLERANCE_MILLIS = 2_000;
 
     private static final List<String> NODE_KEYS = List.of("id", "zone", "address");
     private static final List<String> KEYS = List.of(
@@ -73,7 +79,8 @@ public record NodeConfig(
             "filter_budget",
             "wal_size_limit",
             "scrub_interval",
-            "shutdown_delay");
+            "shutdown_delay",
+            "clock_tolerance");
 
     /** Reads {@code file} and the schema file that it names. Every exception names the file and the cause. */
     public static NodeConfig load(Path file) {
@@ -125,6 +132,7 @@ public record NodeConfig(
                 root.hasKey("shutdown_delay")
                         ? root.getDurationMillis("shutdown_delay")
                         : DEFAULT_SHUTDOWN_DELAY_MILLIS,
+                parseClockTolerance(root),
                 environment);
     }
 
@@ -139,6 +147,17 @@ public record NodeConfig(
     /** Returns the partitions that a new cluster puts on this node. */
     public List<Integer> getPartitions() {
         return layout.getPartitions(nodeId, 0, 1);
+    }
+
+    private static long parseClockTolerance(ConfigSection root) {
+        long millis = root.hasKey("clock_tolerance")
+                ? root.getDurationMillis("clock_tolerance")
+                : DEFAULT_CLOCK_TOLERANCE_MILLIS;
+        if (millis < MIN_CLOCK_TOLERANCE_MILLIS) {
+            throw root.createError(
+                    "clock_tolerance=%sms must be at least %sms".formatted(millis, MIN_CLOCK_TOLERANCE_MILLIS));
+        }
+        return millis;
     }
 
     private static @Nullable Object parseYaml(String text, String sourceName) {

@@ -22,12 +22,13 @@ import java.util.function.ToLongBiFunction;
  */
 record ClusterCreation(List<NodeAddress> nodes, ToLongBiFunction<NodeAddress, FoundingStep> stepSender) {
     /** Returns false if the cluster exists. Throws {@link VelocityException} unless every node answers. */
-    boolean createCluster() {
+    boolean createCluster(FounderClocks clocks) {
         Map<NodeAddress, CompletableFuture<Long>> incarnations =
                 NodeCalls.callNodes(nodes, node -> stepSender.applyAsLong(node, new FoundingStep(Kind.INSPECT, 0)));
         if (!areAllEmpty(incarnations)) {
             return false;
         }
+        clocks.requireAgreement(nodes, node -> stepSender.applyAsLong(node, new FoundingStep(Kind.READ_CLOCK, 0)));
         NodeAddress firstNode = Collections.min(nodes, Comparator.comparingInt(NodeAddress::id));
         return sendStep(Kind.PREPARE, nodes, incarnations) && sendStep(Kind.COMMIT, List.of(firstNode), incarnations);
     }

@@ -2,6 +2,7 @@ package com.nivaro.velocity.server.creation;
 
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -38,7 +39,7 @@ public final class EmptyNode implements ConnectionRouter {
     private final NodeCalls calls;
     private final long incarnation = new SecureRandom().nextLong();
     private final RestoreLock restoreLock;
-    private final BlockingQueue<IncomingConnection> initializationRequests =
+    private final BlockingQueue<InitializationRequest> initializationRequests =
             new ArrayBlockingQueue<>(MAX_QUEUED_REQUESTS);
     /** The refusals of the peers whose configuration differs from this node's. */
     private final Map<Integer, String> mismatchByNodeId = new ConcurrentSkipListMap<>();
@@ -48,6 +49,8 @@ public final class EmptyNode implements ConnectionRouter {
     private boolean knowsCluster;
     private @Nullable String peerLockProblem;
     private @Nullable MetadataSnapshot snapshot;
+
+    private record InitializationRequest(IncomingConnection connection, FounderClocks clocks) {}
 
     public EmptyNode(FounderDisk disk, NodeCalls calls) throws IOException {
         this.disk = disk;
@@ -130,13 +133,14 @@ public final class EmptyNode implements ConnectionRouter {
 
     /** Runs one request of {@code velocity cluster init}, if it arrives within {@code timeout}. */
     public void serveInitialization(Duration timeout) throws InterruptedException {
-        IncomingConnection request = initializationRequests.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        InitializationRequest request = initializationRequests.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
         if (request != null) {
             try {
-                boolean isCreated = new ClusterCreation(config.layout().getNodes(), this::sendStep).createCluster();
-                request.sendAnswer(writer -> writer.writeBoolean(isCreated));
+                boolean isCreated =
+                        new ClusterCreation(config.layout().getNodes(), this::sendStep).createCluster(request.clocks);
+                request.connection.sendAnswer(writer -> writer.writeBoolean(isCreated));
             } catch (VelocityException failure) {
-                request.sendRefusal(failure);
+                request.connection.sendRefusal(failure);
             }
         }
     }
@@ -145,8 +149,11 @@ public final class EmptyNode implements ConnectionRouter {
     public void routeConnection(Hello hello, ByteReader rest, IncomingConnection connection) {
         switch (hello.role()) {
             case INITIALIZATION -> {
-                connection.authorizeInitialization(ClientHello.read(rest));
-                if (!initializationRequests.offer(connection)) {
+                ClientHello clientHello = ClientHello.read(rest);
+                connection.authorizeInitialization(clientHello);
+                var clocks = new FounderClocks(
+                        clientHello.wallMillis(), MonotonicClock.nanoTime(), config.clockToleranceMillis());
+                if (!initializationRequests.offer(new InitializationRequest(connection, clocks))) {
                     throw new VelocityException(
                             ErrorCode.OVERLOADED, "%s initializations are waiting".formatted(MAX_QUEUED_REQUESTS));
                 }
@@ -220,6 +227,9 @@ public final class EmptyNode implements ConnectionRouter {
     }
 
     private synchronized long runStep(FoundingStep step) {
+        if (step.kind() == FoundingStep.Kind.READ_CLOCK) {
+            return config.environment().wallClock().millis();
+        }
         runCreationStep(step);
         return incarnation;
     }
@@ -265,7 +275,7 @@ public final class EmptyNode implements ConnectionRouter {
         }
         try {
             switch (step.kind()) {
-                case INSPECT, QUERY, PROMISE, ACCEPT, LOCK -> {}
+                case INSPECT, READ_CLOCK, QUERY, PROMISE, ACCEPT, LOCK -> {}
                 case PREPARE -> disk.prepareFounding();
                 case COMMIT -> {
                     UUID clusterId = UUID.randomUUID();

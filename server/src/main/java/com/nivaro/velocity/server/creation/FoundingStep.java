@@ -23,6 +23,10 @@ public record FoundingStep(
     /** The steps of a creation in order, and those of a restore, which are answered with a {@link RestoreReply}. */
     public enum Kind {
         INSPECT('I'),
+
+        /** Is answered with the node's wall clock instead of its incarnation. */
+        READ_CLOCK('T'),
+
         PREPARE('P'),
         COMMIT('C'),
         /** Reads the {@link RestoreLock}. */

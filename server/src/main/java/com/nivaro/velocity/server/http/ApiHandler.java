@@ -2,6 +2,7 @@ package com.nivaro.velocity.server.http;
 
 import com.nivaro.velocity.client.AppendOptions;
 import com.nivaro.velocity.client.AppendResult;
+import com.nivaro.velocity.client.ClockLabels;
 import com.nivaro.velocity.client.DecisionRequest;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.RequestRouter;
@@ -11,6 +12,7 @@ import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.input.IdempotencyKeys;
+import com.nivaro.velocity.server.network.CallerClocks;
 import com.nivaro.velocity.server.security.Caller;
 import com.nivaro.velocity.server.threads.ProcessPauses;
 import io.netty.channel.Channel;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Translates complete HTTP requests into calls of the client. Thread-safe. */
 final class ApiHandler {
-    private static final long DEFAULT_TIMEOUT_MILLIS = 2_000;
+    static final long DEFAULT_TIMEOUT_MILLIS = 2_000;
     private static final long STATUS_TIMEOUT_MILLIS = 1_000;
     private static final long MIN_TIMEOUT_NANOS = 1_000_000;
     private static final String IDEMPOTENCY_KEY_HEADER = "Idempotency-Key";
@@ -38,10 +40,17 @@ final class ApiHandler {
     private final RouteAccess access;
     private final HttpMetrics metrics;
     private final Readiness readiness;
+    private final CallerClocks callerClocks;
     private final FeedCallLimiter feedCalls =
             new FeedCallLimiter(Runtime.getRuntime().maxMemory());
 
-    ApiHandler(VelocityClient client, RouteAccess access, HttpMetrics metrics, Readiness readiness) {
+    ApiHandler(
+            VelocityClient client,
+            RouteAccess access,
+            HttpMetrics metrics,
+            Readiness readiness,
+            CallerClocks callerClocks) {
+        this.callerClocks = callerClocks;
         this.metrics = metrics;
         this.client = client;
         router = new RequestRouter(client);
@@ -61,7 +70,8 @@ final class ApiHandler {
     }
 
     /** Returns a future of {@link MethodNotAllowed} or of a value that {@link ResultJson} renders. Never throws. */
-    CompletableFuture<?> handleRequest(HttpRequest request, ByteWriter body, Channel channel, ResultCharge charge) {
+    CompletableFuture<?> handleRequest(
+            HttpRequest request, long headNanos, ByteWriter body, Channel channel, ResultCharge charge) {
         try {
             RequestTarget target = RequestTarget.parse(request.uri());
             Route route = Route.find(request.method(), target.segments());
@@ -76,7 +86,9 @@ final class ApiHandler {
             }
             target.requireKnownParameters(route.getParameterNames());
             long startNanos = MonotonicClock.nanoTime();
-            CompletableFuture<?> call = callRoute(route, target, request.headers(), body, channel, caller, charge);
+            ClockCheck clock = ClockCheck.readHeader(request.headers(), target, headNanos, callerClocks);
+            CompletableFuture<?> call =
+                    callRoute(route, target, request.headers(), body, channel, caller, charge, clock);
             metrics.timeCall(route, startNanos, call);
             return call;
         } catch (RuntimeException exception) {
@@ -99,7 +111,8 @@ final class ApiHandler {
             ByteWriter body,
             Channel channel,
             Caller caller,
-            ResultCharge charge) {
+            ResultCharge charge,
+            ClockCheck clock) {
         List<String> path = target.segments();
         return switch (route) {
             case APPEND ->
@@ -109,20 +122,26 @@ final class ApiHandler {
                         getAppendOptions(target, 0, channel),
                         caller,
                         charge,
-                        HttpConnection.UNCOUNTED_BYTES);
-            case APPEND_BATCH -> appendBatch(path.get(3), target, body, channel, caller, charge);
-            case READ_KEY -> client.readAsync(path.get(3), path.get(5), path.get(6), getReadOptions(target));
-            case READ_KEYS -> readKeys(path.get(3), target, body, charge);
+                        HttpConnection.UNCOUNTED_BYTES,
+                        clock);
+            case APPEND_BATCH -> appendBatch(path.get(3), target, body, channel, caller, charge, clock);
+            case READ_KEY ->
+                clock.labelAnswer(
+                        client.readAsync(path.get(3), path.get(5), path.get(6), getReadOptions(target, clock)));
+            case READ_KEYS -> readKeys(path.get(3), target, body, charge, clock);
             case READ_EVENT ->
-                client.readEventAsync(path.get(3), path.get(5), path.get(6), path.get(8), getReadOptions(target))
+                clock.labelAnswer(client.readEventAsync(
+                                path.get(3), path.get(5), path.get(6), path.get(8), getReadOptions(target, clock)))
                         .thenApply(result -> result.event() == null ? Problem.createMissingEvent(result) : result);
-            case READ_STATE -> client.readStateAsync(path.get(3), path.get(5), path.get(6), getReadOptions(target));
-            case DECIDE -> decide(path.get(3), path.get(5), target, headers, body, channel);
+            case READ_STATE ->
+                clock.labelAnswer(
+                        client.readStateAsync(path.get(3), path.get(5), path.get(6), getReadOptions(target, clock)));
+            case DECIDE -> decide(path.get(3), path.get(5), target, headers, body, channel, clock);
             case FIND_OUTCOME ->
-                client.findOutcomeAsync(path.get(3), path.get(5), path.get(7), getReadOptions(target))
+                client.findOutcomeAsync(path.get(3), path.get(5), path.get(7), getReadOptions(target, clock))
                         .thenApply(outcome -> outcome.orElseThrow(() -> new VelocityException(
                                 ErrorCode.NOT_FOUND, "the decision has no outcome for this idempotency key")));
-            case READ_OUTCOMES -> readOutcomes(path.get(3), target);
+            case READ_OUTCOMES -> readOutcomes(path.get(3), target, clock);
             case STATUS -> client.getStatusAsync(target.getTimeout(STATUS_TIMEOUT_MILLIS));
             case METRICS -> metrics.scrapeAsync();
             case LIST_STREAMS ->
@@ -147,7 +166,11 @@ final class ApiHandler {
             AppendOptions options,
             Caller caller,
             ResultCharge charge,
-            int uncountedBytes) {
+            int uncountedBytes,
+            ClockCheck clock) {
+        if (clock.hasDifference() && ClockLabels.isGuarded(append.event())) {
+            return CompletableFuture.failedFuture(clock.createRefusal());
+        }
         if (!append.include().isEmpty() || !options.include().isEmpty()) {
             try {
                 access.authorizeInclude(caller, stream);
@@ -155,24 +178,32 @@ final class ApiHandler {
                 return CompletableFuture.failedFuture(refusal);
             }
             AppendOptions eventOptions = append.addOptions(options);
-            return charge.chargePartialAnswers(
+            return clock.labelAnswer(charge.chargePartialAnswers(
                     uncountedBytes,
                     eventOptions.include().size(),
-                    admission -> router.appendEvent(stream, append.event(), eventOptions, admission));
+                    admission -> router.appendEvent(stream, append.event(), eventOptions, admission)));
         }
-        return client.appendAsync(stream, append.event(), append.addOptions(options));
+        return clock.labelAnswer(client.appendAsync(stream, append.event(), append.addOptions(options)));
     }
 
     private CompletableFuture<?> appendBatch(
-            String stream, RequestTarget target, ByteWriter body, Channel channel, Caller caller, ResultCharge charge) {
+            String stream,
+            RequestTarget target,
+            ByteWriter body,
+            Channel channel,
+            Caller caller,
+            ResultCharge charge,
+            ClockCheck clock) {
         Batch<RequestBodies.Append> appends = new Batch<>(body, "events", RequestBodies::readAppend);
         AppendOptions options = getAppendOptions(target, appends.getSize(), channel);
-        return appends.callForEach(append -> append(stream, append, options, caller, charge, 0), charge);
+        return appends.callForEach(append -> append(stream, append, options, caller, charge, 0, clock), charge);
     }
 
-    private CompletableFuture<?> readKeys(String stream, RequestTarget target, ByteWriter body, ResultCharge charge) {
+    private CompletableFuture<?> readKeys(
+            String stream, RequestTarget target, ByteWriter body, ResultCharge charge, ClockCheck clock) {
         Batch<RequestBodies.KeyRead> reads = new Batch<>(body, "keys", RequestBodies::readKeyRead);
-        ReadOptions batchOptions = target.getReadOptions(DEFAULT_TIMEOUT_MILLIS + reads.getSize());
+        ReadOptions batchOptions =
+                clock.limitStaleness(target.getReadOptions(DEFAULT_TIMEOUT_MILLIS + reads.getSize()));
         long deadlineNanos = MonotonicClock.nanoTime()
                 + target.getTimeout(DEFAULT_TIMEOUT_MILLIS + reads.getSize()).toNanos();
         return reads.readEach(
@@ -181,12 +212,14 @@ final class ApiHandler {
                     ReadOptions options = batchOptions.withTimeout(
                             Duration.ofNanos(Math.max(MIN_TIMEOUT_NANOS, deadlineNanos - MonotonicClock.nanoTime())));
                     if (read.readsState()) {
-                        return client.readStateAsync(stream, read.keyName(), read.keyValue(), options);
+                        return clock.labelAnswer(
+                                client.readStateAsync(stream, read.keyName(), read.keyValue(), options));
                     }
                     String eventId = read.eventId();
                     return eventId == null
-                            ? client.readAsync(stream, read.keyName(), read.keyValue(), options)
-                            : client.readEventAsync(stream, read.keyName(), read.keyValue(), eventId, options);
+                            ? clock.labelAnswer(client.readAsync(stream, read.keyName(), read.keyValue(), options))
+                            : clock.labelAnswer(
+                                    client.readEventAsync(stream, read.keyName(), read.keyValue(), eventId, options));
                 },
                 // A primary key needs its own partition, and a secondary key also every other.
                 read -> List.of(read.keyName(), router.findPartition(stream, read.keyName(), read.keyValue())),
@@ -199,7 +232,11 @@ final class ApiHandler {
             RequestTarget target,
             HttpHeaders headers,
             ByteWriter body,
-            Channel channel) {
+            Channel channel,
+            ClockCheck clock) {
+        if (clock.hasDifference()) {
+            throw clock.createRefusal();
+        }
         List<String> keys = headers.getAll(IDEMPOTENCY_KEY_HEADER);
         if (keys.size() != 1) {
             throw StrictJsonReader.createInputError("header '%s' is required exactly once, but occurs %s times"
@@ -214,7 +251,7 @@ final class ApiHandler {
             return client.decideAsync(stream, timedRequest);
         }
         // Release 0.1.0 accepted any value, so one that has an outcome is replayed.
-        return client.findOutcomeAsync(stream, decision, idempotencyKey, getReadOptions(target))
+        return client.findOutcomeAsync(stream, decision, idempotencyKey, getReadOptions(target, clock))
                 .thenCompose(outcome -> outcome.isPresent()
                         ? client.decideAsync(stream, timedRequest)
                         : CompletableFuture.failedFuture(StrictJsonReader.createInputError(
@@ -222,11 +259,11 @@ final class ApiHandler {
                                         .formatted(IDEMPOTENCY_KEY_HEADER))));
     }
 
-    private CompletableFuture<?> readOutcomes(String stream, RequestTarget target) {
+    private CompletableFuture<?> readOutcomes(String stream, RequestTarget target, ClockCheck clock) {
         String cursor = target.getValue("after");
         int limit = (int) target.getLong(
                 "limit", 1, VelocityClient.MAX_OUTCOME_PAGE_SIZE, VelocityClient.DEFAULT_OUTCOME_PAGE_SIZE);
-        ReadOptions options = getReadOptions(target);
+        ReadOptions options = getReadOptions(target, clock);
         return feedCalls.submitCall(
                 target.getTimeout(DEFAULT_TIMEOUT_MILLIS),
                 () -> client.readOutcomesAsync(stream, "".equals(cursor) ? null : cursor, limit, options));
@@ -240,7 +277,7 @@ final class ApiHandler {
                 target.getBoolean("exclude_current"));
     }
 
-    private static ReadOptions getReadOptions(RequestTarget target) {
-        return target.getReadOptions(DEFAULT_TIMEOUT_MILLIS);
+    private static ReadOptions getReadOptions(RequestTarget target, ClockCheck clock) {
+        return clock.limitStaleness(target.getReadOptions(DEFAULT_TIMEOUT_MILLIS));
     }
 }

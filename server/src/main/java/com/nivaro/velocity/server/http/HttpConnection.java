@@ -76,6 +76,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** The longest wait of any part of the request. The time that the caller takes to send them does not count. */
     private long requestDelayNanos;
 
+    /** The earliest instant at which the head of the current request can have arrived. */
+    private long headNanos;
+
     /** Closes the connection if a large body or response is still in transit; null while there is none. */
     private @Nullable Future<?> transferTimer;
 
@@ -215,6 +218,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void receiveHead(ChannelHandlerContext context, HttpRequest head) {
         RequestTarget.convertToOriginForm(head);
         request = head;
+        headNanos = MonotonicClock.nanoTime() - requestDelayNanos;
         receivingBody = true;
         keepAlive = HttpUtil.isKeepAlive(head);
         if (requiresTls && !NodeTls.isEncrypted(context.channel())) {
@@ -269,7 +273,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         responding = true;
         // Rendering happens on this connection's thread, to keep it off the client's single I/O thread.
         ResultCharge charge = new ResultCharge(budget);
-        api.handleRequest(head, body, context.channel(), charge)
+        api.handleRequest(head, headNanos, body, context.channel(), charge)
                 .whenCompleteAsync(
                         (result, failure) -> {
                             charge.releaseBytes();

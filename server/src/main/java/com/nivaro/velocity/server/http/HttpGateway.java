@@ -4,6 +4,7 @@ import com.nivaro.velocity.client.ClusterStatus;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.server.metrics.MetricsRegistry;
+import com.nivaro.velocity.server.network.CallerClocks;
 import com.nivaro.velocity.server.network.DescriptorBudget;
 import com.nivaro.velocity.server.security.NodeSecurity;
 import com.nivaro.velocity.server.tls.NodeTls;
@@ -83,6 +84,7 @@ public final class HttpGateway implements AutoCloseable {
             String zone,
             @Nullable NodeTls tls,
             NodeSecurity security,
+            CallerClocks callerClocks,
             MetricsRegistry metrics,
             BooleanSupplier isServing) {
         // Parsed events take a few times the size of their JSON.
@@ -94,6 +96,7 @@ public final class HttpGateway implements AutoCloseable {
                 zone,
                 tls,
                 security,
+                callerClocks,
                 metrics,
                 isServing,
                 new Limits(
@@ -107,6 +110,7 @@ public final class HttpGateway implements AutoCloseable {
             String zone,
             @Nullable NodeTls tls,
             NodeSecurity security,
+            CallerClocks callerClocks,
             MetricsRegistry metrics,
             BooleanSupplier isServing,
             Limits limits) {
@@ -115,6 +119,8 @@ public final class HttpGateway implements AutoCloseable {
                 .zone(zone)
                 .tls(tls)
                 .credential(security.getNodeCredential())
+                // One node's wrong clock must change no answer.
+                .checkClock(false)
                 .maxInFlight(MAX_IN_FLIGHT_REQUESTS)
                 .build();
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
@@ -133,7 +139,7 @@ public final class HttpGateway implements AutoCloseable {
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .handler(connections)
                 .childHandler(new ConnectionInitializer(
-                        new ApiHandler(client, new RouteAccess(security), httpMetrics, readiness),
+                        new ApiHandler(client, new RouteAccess(security), httpMetrics, readiness, callerClocks),
                         limits.buffers(),
                         group,
                         tls))

@@ -89,6 +89,7 @@ public final class NodeMetrics {
         counters.put(SchemaProblems.DEFECT_COUNT, countSchemaDefects());
         recentTraffic.forEach(traffic -> counters.putAll(traffic.getCounters()));
         addBackupCounters(counters);
+        context.callerClocks().addCounters(counters, MonotonicClock.nanoTime());
     }
 
     private MetricSnapshots collectMetrics() {

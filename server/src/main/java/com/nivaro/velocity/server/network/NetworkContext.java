@@ -21,6 +21,7 @@ public record NetworkContext(
         NodeSecurity security,
         PeerMonitor peerMonitor,
         @Nullable NodeTls tls,
+        CallerClocks callerClocks,
         CompletableFuture<RequestRouter> router,
         CompletableFuture<Boolean> routerRequest) {
 
@@ -41,6 +42,8 @@ public record NetworkContext(
                 security,
                 peerMonitor,
                 tls,
+                new CallerClocks(
+                        config.clockToleranceMillis(), config.environment().wallClock()),
                 new CompletableFuture<>(),
                 new CompletableFuture<>());
     }

@@ -6,7 +6,6 @@ import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import com.nivaro.velocity.protocol.frame.ClockFrames;
 import com.nivaro.velocity.protocol.frame.FrameBuffer;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.RequestHeader;
@@ -19,7 +18,6 @@ import com.nivaro.velocity.transport.NettyTransport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -31,16 +29,15 @@ final class ClientConnection extends FrameHandler implements ClientSession {
 
     private static final int MAX_IDLE_BUFFER_BYTES = 4 << 10;
 
-    private static final long CLOCK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
     private final Shard shard;
     private final ClientConnections clients;
 
     private final InputDelayTracker delayTracker;
+    private final ConnectionClock clock;
 
     private FrameAuthorizer authorizer;
     private final Supplier<ByteWriter> responseBufferSupplier = this::beginResponse;
-    private final Consumer<ByteWriter> clockWriter = this::writeClockIfDue;
+    private final Consumer<ByteWriter> clockWriter;
     private final RequestHeader header = new RequestHeader();
     private final TimeSlice timeSlice = new TimeSlice();
     private final ResponseBuffer responses;
@@ -51,7 +48,6 @@ final class ClientConnection extends FrameHandler implements ClientSession {
     private boolean isFlushRequested;
     private boolean hasRecentInput;
     private long reportedBytes;
-    private long nextClockNanos = MonotonicClock.nanoTime();
 
     private boolean isContinuationQueued;
 
@@ -67,8 +63,10 @@ final class ClientConnection extends FrameHandler implements ClientSession {
                 this::getEarliestArrivalNanos,
                 task -> clients.getInputScheduler().addContinuation(task, channel.eventLoop()));
         delayTracker.recordResumption();
+        clock = new ConnectionClock(clients.getCallerClocks(), responseBufferSupplier);
+        clockWriter = clock::writeFrameIfDue;
         // It precedes WELCOME, on which the client sends its waiting writes.
-        writeClockIfDue(responses.beginResponse());
+        clock.writeFrameIfDue(responses.beginResponse());
     }
 
     private long getEarliestArrivalNanos() {
@@ -165,12 +163,15 @@ final class ClientConnection extends FrameHandler implements ClientSession {
     public void receiveFrame(ByteReader frame) {
         if (FrameType.CLOCK.isTypeOf(frame)) {
             FrameType.read(frame);
-            delayTracker.setSendTime(frame.readLong());
+            delayTracker.setSendTime(clock.receiveFrame(frame));
             return;
         }
         isReceivingFrame = true;
         if (authorizer.authorizeRequest(header.read(frame), frame, responseBufferSupplier)) {
-            clients.getRouting().routeRequest(this, header, frame);
+            ByteReader body = clock.restrictRequest(header, frame);
+            if (body != null) {
+                clients.getRouting().routeRequest(this, header, body);
+            }
         }
         isReceivingFrame = false;
     }
@@ -185,14 +186,6 @@ final class ClientConnection extends FrameHandler implements ClientSession {
             closeSlowClient();
         }
         reportBufferBytes();
-    }
-
-    private void writeClockIfDue(ByteWriter output) {
-        long nowNanos = MonotonicClock.nanoTime();
-        if (nowNanos - nextClockNanos >= 0) {
-            nextClockNanos = nowNanos + CLOCK_INTERVAL_NANOS;
-            ClockFrames.writeFrame(output, nowNanos);
-        }
     }
 
     long getReportedBytes() {

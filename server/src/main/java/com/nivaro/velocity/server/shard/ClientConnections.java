@@ -12,6 +12,7 @@ import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Welcome;
 import com.nivaro.velocity.protocol.hashing.StreamHashing;
 import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.network.CallerClocks;
 import com.nivaro.velocity.server.network.NetworkContext;
 import com.nivaro.velocity.server.security.Caller;
 import com.nivaro.velocity.server.security.FrameAuthorizer;
@@ -51,6 +52,10 @@ final class ClientConnections {
         schema = context.view().getSchema();
         lossCount = Math.max(context.view().getState().getLossCount(), LossCounts.getLossCount(schema.getRevision()));
         routing = new RequestRouting(context, () -> createDescriptor().getWireVersion());
+    }
+
+    CallerClocks getCallerClocks() {
+        return context.callerClocks();
     }
 
     /** Returns the handler for a client that has sent HELLO, and queues its WELCOME. */

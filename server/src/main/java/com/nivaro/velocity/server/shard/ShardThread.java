@@ -256,6 +256,11 @@ public final class ShardThread implements ShardHost {
     }
 
     @Override
+    public void onClusterTime(long timeMillis, long nowNanos) {
+        context.callerClocks().updateClusterTime(timeMillis, nowNanos);
+    }
+
+    @Override
     public ByteWriter getPeerBuffer(int nodeId) {
         return links.getBuffer(nodeId);
     }

@@ -39,6 +39,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/stream"
         - $ref: "#/components/parameters/timeout_ms"
+        - $ref: "#/components/parameters/caller_time"
         - $ref: "#/components/parameters/include"
         - $ref: "#/components/parameters/exclude_current"
       requestBody:
@@ -59,6 +60,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/stream"
         - $ref: "#/components/parameters/timeout_ms"
+        - $ref: "#/components/parameters/caller_time"
         - $ref: "#/components/parameters/include"
         - $ref: "#/components/parameters/exclude_current"
       requestBody:
@@ -81,6 +83,7 @@ paths:
         - $ref: "#/components/parameters/key_name"
         - $ref: "#/components/parameters/key_value"
         - $ref: "#/components/parameters/timeout_ms"
+        - $ref: "#/components/parameters/caller_time"
         - $ref: "#/components/parameters/min_position"
         - $ref: "#/components/parameters/max_staleness_ms"
         - $ref: "#/components/parameters/sources"
@@ -103,6 +106,7 @@ paths:
         - $ref: "#/components/parameters/key_value"
         - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Identifier"}}
         - $ref: "#/components/parameters/timeout_ms"
+        - $ref: "#/components/parameters/caller_time"
         - $ref: "#/components/parameters/min_position"
         - $ref: "#/components/parameters/max_staleness_ms"
       responses:
@@ -122,6 +126,7 @@ paths:
         - $ref: "#/components/parameters/key_name"
         - $ref: "#/components/parameters/key_value"
         - $ref: "#/components/parameters/timeout_ms"
+        - $ref: "#/components/parameters/caller_time"
         - $ref: "#/components/parameters/min_position"
         - $ref: "#/components/parameters/max_staleness_ms"
       responses:
@@ -139,6 +144,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/stream"
         - $ref: "#/components/parameters/timeout_ms"
+        - $ref: "#/components/parameters/caller_time"
         - $ref: "#/components/parameters/min_position"
         - $ref: "#/components/parameters/max_staleness_ms"
         - $ref: "#/components/parameters/sources"
@@ -163,6 +169,7 @@ paths:
         - $ref: "#/components/parameters/decision_name"
         - {name: Idempotency-Key, in: header, required: true, description: "With or without double quotes. A key with a comma needs them.", schema: {$ref: "#/components/schemas/Identifier"}}
         - $ref: "#/components/parameters/timeout_ms"
+        - $ref: "#/components/parameters/caller_time"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/DecisionRequest"}}}
@@ -313,6 +320,11 @@ components:
       in: query
       description: Retries included. The default is 2,000, plus 1 per element of a batch, and 1,000 for the status.
       schema: {type: integer, minimum: 1, maximum: 600000}
+    caller_time:
+      name: Velocity-Time
+      in: header
+      description: The caller's current time in epoch milliseconds. If cluster time differs from it, aggregates are named as incomplete, and decisions are refused.
+      schema: {type: integer, format: int64}
     min_position:
       name: min_position
       in: query

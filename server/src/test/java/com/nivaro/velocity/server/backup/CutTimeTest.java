@@ -1,8 +1,8 @@
 package com.nivaro.velocity.server.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.restore.NodeRestore;
@@ -52,31 +52,31 @@ final class CutTimeTest {
         cluster.startAllNodes();
 
         Instant startTime = Instant.now();
-        assertThat(takeBackup().cutTime()).isBetween(startTime.minus(TOLERANCE), Instant.now());
+        assertThat(takeBackup(true).cutTime()).isBetween(startTime.minus(TOLERANCE), Instant.now());
     }
 
     @Test
     void startsTheLostIntervalNoLaterThanTheCommandsClock() throws Exception {
         cluster.startAllNodes();
         Instant earliestTime = Instant.now().minus(TOLERANCE);
-        assertThat(takeBackup().cutTime()).isAfter(earliestTime.plus(CLOCK_OFFSET));
+        assertThat(takeBackup(false).cutTime()).isAfter(earliestTime.plus(CLOCK_OFFSET));
         Instant endTime = Instant.now();
 
         assertThat(restoreBackup().getLostSince()).isBetween(earliestTime, endTime);
     }
 
     @Test
-    @ExpectedToFail(message = "cut_time, from which the age of the backup counts")
-    void datesABackupCorrectlyWhileAllClocksAreFast() throws Exception {
+    void takesNoBackupWhileAllClocksDifferFromTheCommands() throws Exception {
         cluster.startAllNodes();
 
-        assertThat(takeBackup().cutTime())
-                .as("cut_time, from which the age of the backup counts")
-                .isBefore(Instant.now().plus(TOLERANCE));
+        assertThatThrownBy(() -> takeBackup(true)).hasMessageContaining("behind cluster time");
+        assertThat(new StoredBackups(directory.resolve("backups")).listBackups(_ -> {}))
+                .isEmpty();
     }
 
-    private BackupSummary takeBackup() throws Exception {
-        try (VelocityClient client = cluster.connectClient()) {
+    private BackupSummary takeBackup(boolean checksClock) throws Exception {
+        try (VelocityClient client =
+                cluster.createClientBuilder().checkClock(checksClock).connect()) {
             InProcessCluster.waitUntil(
                     "every node knows cluster time",
                     () -> client.getStatus().nodes().stream()

@@ -7,6 +7,7 @@ import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.config.SecurityConfig;
 import com.nivaro.velocity.server.metrics.MetricsRegistry;
+import com.nivaro.velocity.server.network.CallerClocks;
 import com.nivaro.velocity.server.security.NodeSecurity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,6 +15,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +32,7 @@ import tools.jackson.databind.JsonNode;
 class HttpProtocolTest {
     private static final String EVENTS = "/v1/streams/s/events";
     private static final long BUDGET_BYTES = 100_000;
+    private static final CallerClocks CALLER_CLOCKS = new CallerClocks(5_000, InstantSource.system());
     private static final int MAX_CONNECTION_COUNT = 16;
     private static final String SHORT_WRITE =
             RawHttpConnection.formatRequest("POST", EVENTS + "?timeout_ms=600", "{\"id\":\"e\",\"fields\":{}}");
@@ -54,6 +57,7 @@ class HttpProtocolTest {
                 "a",
                 null,
                 security,
+                CALLER_CLOCKS,
                 new MetricsRegistry(),
                 () -> {
                     readinessLock.lock();
@@ -419,6 +423,7 @@ class HttpProtocolTest {
                         "a",
                         null,
                         security,
+                        CALLER_CLOCKS,
                         new MetricsRegistry(),
                         () -> true,
                         new HttpGateway.Limits(budget, MAX_CONNECTION_COUNT));
@@ -468,6 +473,7 @@ class HttpProtocolTest {
                         "a",
                         null,
                         security,
+                        CALLER_CLOCKS,
                         new MetricsRegistry(),
                         () -> true))
                 .isInstanceOf(UncheckedIOException.class)

@@ -9,6 +9,7 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.frame.ClockFrames;
 import com.nivaro.velocity.protocol.frame.FrameBuffer;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Hello;
@@ -68,11 +69,12 @@ public final class Connection {
     private final int shardIndex;
     private final ByteWriter output = new ByteWriter(4096);
     private @Nullable Channel channel;
-    private NodeClock nodeClock = new NodeClock();
+    private NodeClock nodeClock;
     private boolean ready;
     private boolean closed;
     private boolean probing;
     private long schemaVersion;
+    private long clockDifferenceMillis;
     private int failureCount;
 
     /** Selects among the addresses of the host name. It advances whenever a socket fails before its WELCOME. */
@@ -98,6 +100,7 @@ public final class Connection {
         this.addressIndex = addressIndex;
         this.nodeId = nodeId;
         this.shardIndex = shardIndex;
+        nodeClock = new NodeClock(handshake::readWallMillis);
     }
 
     public int getNodeId() {
@@ -114,6 +117,11 @@ public final class Connection {
 
     public long getSchemaVersion() {
         return schemaVersion;
+    }
+
+    /** Returns by how much this machine's wall clock is ahead of the node's cluster time, or 0 within the node's tolerance. */
+    public long getClockDifferenceMillis() {
+        return clockDifferenceMillis;
     }
 
     public boolean isReady() {
@@ -216,9 +224,7 @@ public final class Connection {
         if (unansweredCount++ == 0) {
             silentCheckCount = 0;
         }
-        if (type.isForwardable()) {
-            nodeClock.writeSendTime(output, nowNanos);
-        }
+        nodeClock.writeSendTime(output, nowNanos);
         int prefixOffset = RequestHeader.beginRequest(output, type, requestId, partition, timeoutMillis);
         output.writeBytes(body, 0, bodyLength).endLengthPrefix(prefixOffset);
     }
@@ -274,7 +280,7 @@ public final class Connection {
         boolean wasReady = ready;
         addressIndex += wasReady ? 0 : 1;
         channel = null;
-        nodeClock = new NodeClock();
+        nodeClock = new NodeClock(handshake::readWallMillis);
         ready = false;
         probing = false;
         unansweredCount = 0;
@@ -309,6 +315,7 @@ public final class Connection {
             listener.onResponse(this, frame);
         } else if (type == FrameType.CLOCK) {
             nodeClock.addSample(frame.readLong(), arrivalNanos);
+            clockDifferenceMillis = ClockFrames.readMillis(frame);
         } else if (ready && type == FrameType.OWNER_CHANGED) {
             listener.updateOwner(PartitionOwner.read(frame));
         } else if (ready && type == FrameType.LAYOUT_CHANGED) {

@@ -2,6 +2,7 @@ package com.nivaro.velocity.client.internal.connection;
 
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.ClientHello;
+import com.nivaro.velocity.protocol.frame.ClockFrames;
 import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.transport.TlsHandlers;
 import io.netty.channel.Channel;
@@ -17,20 +18,29 @@ public final class Handshake {
     private final @Nullable BiFunction<String, Integer, SSLEngine> engineFactory;
     private final @Nullable String secret;
     private final Consumer<InetAddress> plaintextCheck;
+    private final boolean sendsTime;
 
     /**
      * Creates the handshake of one client.
      *
      * @param engineFactory takes the host and the port; null without TLS
      * @param plaintextCheck throws {@code VelocityException} unless {@code secret} may go to an address without TLS
+     * @param sendsTime whether nodes compare this machine's wall clock with cluster time
      */
     public Handshake(
             @Nullable BiFunction<String, Integer, SSLEngine> engineFactory,
             @Nullable String secret,
-            Consumer<InetAddress> plaintextCheck) {
+            Consumer<InetAddress> plaintextCheck,
+            boolean sendsTime) {
         this.engineFactory = engineFactory;
         this.secret = secret;
         this.plaintextCheck = plaintextCheck;
+        this.sendsTime = sendsTime;
+    }
+
+    /** Returns the time to send to a node, or {@link ClockFrames#NO_MILLIS}. */
+    long readWallMillis() {
+        return sendsTime ? System.currentTimeMillis() : ClockFrames.NO_MILLIS;
     }
 
     /** Prepares the connected {@code channel}, and then writes the frame to {@code output}. */
@@ -41,6 +51,6 @@ public final class Handshake {
             SSLEngine engine = engineFactory.apply(address.getHostString(), address.getPort());
             channel.pipeline().addFirst(TlsHandlers.createClientHandler(engine));
         }
-        new ClientHello(secret == null ? "" : secret).writeFrame(output, hello);
+        new ClientHello(secret == null ? "" : secret, readWallMillis()).writeFrame(output, hello);
     }
 }

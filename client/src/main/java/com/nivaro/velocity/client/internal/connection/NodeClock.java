@@ -3,6 +3,7 @@ package com.nivaro.velocity.client.internal.connection;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.ClockFrames;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** A lower bound of the monotonic clock of one socket's node, from the readings that the node sends. */
 final class NodeClock {
@@ -11,11 +12,17 @@ final class NodeClock {
 
     private static final long RESOLUTION_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    private final LongSupplier wallClock;
     private boolean hasSample;
     private long sampleNanos;
     private long offsetNanos;
     private boolean hasSendTime;
     private long sendNanos;
+
+    /** {@code wallClock} gives the time that is sent with each instant, or {@link ClockFrames#NO_MILLIS}. */
+    NodeClock(LongSupplier wallClock) {
+        this.wallClock = wallClock;
+    }
 
     /** Keeps the recent reading that was delayed least. {@code nowNanos} is on the client's clock. */
     void addSample(long nodeNanos, long nowNanos) {
@@ -32,7 +39,7 @@ final class NodeClock {
         if (hasSample && (!hasSendTime || Math.abs(nodeNanos - sendNanos) >= RESOLUTION_NANOS)) {
             hasSendTime = true;
             sendNanos = nodeNanos;
-            ClockFrames.writeFrame(output, nodeNanos);
+            ClockFrames.writeFrame(output, nodeNanos, wallClock.getAsLong());
         }
     }
 }

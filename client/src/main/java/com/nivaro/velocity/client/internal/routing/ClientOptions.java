@@ -17,6 +17,7 @@ public record ClientOptions(
         boolean readYourWrites,
         int maxInFlight,
         Handshake handshake,
+        AnswerLabeler labeler,
         @Nullable CallObserver observer) {
     public static final int MAX_IN_FLIGHT_LIMIT = 1 << 22;
 }

@@ -3,6 +3,7 @@ package com.nivaro.velocity.client.internal.routing;
 import com.nivaro.velocity.client.internal.connection.Backoff;
 import com.nivaro.velocity.client.internal.connection.Connection;
 import com.nivaro.velocity.client.metrics.CallObserver;
+import com.nivaro.velocity.protocol.ClockDifferences;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MonotonicClock;
@@ -40,6 +41,7 @@ public final class Dispatcher {
     private final ConnectionPool pool;
     private final SchemaConfirmer confirmer;
     private final InFlightLimit inFlight;
+    private final AnswerLabeler labeler;
     private final @Nullable CallObserver observer;
     private final RequestTable table = new RequestTable(MonotonicClock.nanoTime());
     private final AttemptBudget hedgeBudget = new AttemptBudget(1_000);
@@ -51,6 +53,7 @@ public final class Dispatcher {
         this.eventLoop = eventLoop;
         this.inFlight = inFlight;
         observer = options.observer();
+        labeler = options.labeler();
         pool = new ConnectionPool(this, eventLoop, options);
         confirmer = new SchemaConfirmer(this, eventLoop);
     }
@@ -128,7 +131,8 @@ public final class Dispatcher {
             completeRequest(request, index, response);
             return;
         }
-        VelocityException refusal = Responses.readRefusal(status, response);
+        VelocityException refusal = ClockDifferences.translateRefusal(
+                Responses.readRefusal(status, response), connection.getClockDifferenceMillis());
         if (refusal.getCode().dependsOnSchema() && pool.hasOlderSchema(connection)) {
             refusal = new VelocityException(
                     ErrorCode.POSITION_NOT_REACHED, "the node has an older schema: " + refusal.getMessage());
@@ -421,6 +425,10 @@ public final class Dispatcher {
             getAnswerWindow(request).recordAnswer(answer.getRemaining());
         }
         T result = request.decoder.decodeAnswer(answer, request.partition, nodeId);
+        long differenceMillis = index == Request.NONE ? 0 : request.candidates[index].getClockDifferenceMillis();
+        if (differenceMillis != 0) {
+            result = labeler.labelAnswer(result, differenceMillis);
+        }
         if (canTryAnotherReplica(request) && index < ClusterLayout.ZONE_COUNT) {
             pool.getRoute(request.partition).recordReadAnswer(request.readClass, request.firstCandidateIndex, index);
         }

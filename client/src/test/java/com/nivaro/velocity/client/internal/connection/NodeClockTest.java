@@ -4,12 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.ClockFrames;
 import org.junit.jupiter.api.Test;
 
 class NodeClockTest {
     private static final long MILLISECOND = 1_000_000;
 
-    private final NodeClock clock = new NodeClock();
+    private final NodeClock clock = new NodeClock(() -> ClockFrames.NO_MILLIS);
 
     @Test
     void usesTheRecentReadingThatWasDelayedLeast() {

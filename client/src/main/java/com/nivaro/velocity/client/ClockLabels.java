@@ -1,0 +1,77 @@
+package com.nivaro.velocity.client;
+
+import com.nivaro.velocity.protocol.ClockDifferences;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Marks the answers for a caller whose wall clock differs from cluster time ({@link ClockDifferences}). It is public for
+ * the HTTP gateway, and applications do not use it.
+ */
+public final class ClockLabels {
+    private ClockLabels() {}
+
+    /** Names every aggregate as incomplete, and makes the staleness one by the caller's clock. */
+    @SuppressWarnings("unchecked")
+    public static <T> T labelAnswer(T answer, long differenceMillis) {
+        if (answer instanceof AppendResult result) {
+            return (T) labelAppend(result, differenceMillis);
+        }
+        return answer instanceof ReadAnswer result ? (T) labelRead(result, differenceMillis) : answer;
+    }
+
+    /** Returns whether {@code event} names a decision, which a caller with a clock difference must not have made. */
+    public static boolean isGuarded(Event event) {
+        return event.getGuard() != null;
+    }
+
+    private static AppendResult labelAppend(AppendResult result, long differenceMillis) {
+        Map<String, ReadResult> included = new LinkedHashMap<>(result.included());
+        included.replaceAll((name, read) -> labelAnswer(read, differenceMillis));
+        return new AppendResult(
+                result.aggregates().markAllIncomplete(),
+                result.asOf(),
+                result.position(),
+                result.originalPosition(),
+                Collections.unmodifiableMap(included),
+                result.missing(),
+                result.decision(),
+                result.clusterId());
+    }
+
+    private static ReadAnswer labelRead(ReadAnswer answer, long differenceMillis) {
+        long stalenessMillis = answer.stalenessMillis() + (answer.stale() ? Math.max(0, differenceMillis) : 0);
+        if (answer instanceof ReadResult result) {
+            return new ReadResult(
+                    result.aggregates().markAllIncomplete(),
+                    result.sources(),
+                    result.asOf(),
+                    result.position(),
+                    result.stale(),
+                    stalenessMillis,
+                    result.nodeId(),
+                    result.clusterId(),
+                    result.missingSources());
+        }
+        if (answer instanceof EventResult result) {
+            return new EventResult(
+                    result.event(),
+                    result.asOf(),
+                    result.position(),
+                    result.stale(),
+                    stalenessMillis,
+                    result.nodeId(),
+                    result.clusterId());
+        }
+        StateResult result = (StateResult) answer;
+        return new StateResult(
+                result.state(),
+                result.asOf(),
+                result.position(),
+                result.stale(),
+                stalenessMillis,
+                result.nodeId(),
+                result.clusterId());
+    }
+}
