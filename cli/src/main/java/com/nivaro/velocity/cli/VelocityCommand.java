@@ -1,5 +1,6 @@
 package com.nivaro.velocity.cli;
 
+import com.nivaro.velocity.cli.data.OutcomesCommand;
 import com.nivaro.velocity.cli.admin.BackupCommand;
 import com.nivaro.velocity.cli.admin.CheckpointCommand;
 import com.nivaro.velocity.cli.admin.CredentialCommand;
@@ -40,6 +41,7 @@ import picocli.CommandLine.ScopeType;
             AppendCommand.class,
             GetCommand.class,
             DecideCommand.class,
+            OutcomesCommand.class,
             ImportCommand.class,
             ConnectCommand.class,
             StatusCommand.class,

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.protocol.frame.RequestFlags;
 import com.nivaro.velocity.client.internal.call.Call;
 import com.nivaro.velocity.client.internal.call.FutureResults;
 import com.nivaro.velocity.client.internal.codec.OutcomeCursor;
@@ -42,14 +43,17 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
     static CompletableFuture<OutcomePage> readOutcomes(
             Call call, String streamName, @Nullable String cursorText, int limit, ReadOptions options) {
         StreamCodec stream = call.cluster().getStream(streamName);
-        if (limit < 1 || limit > VelocityClient.MAX_OUTCOME_PAGE_SIZE) {
+        int minLimit = options.skipExpired() ? 0 : 1;
+        if (limit < minLimit || limit > VelocityClient.MAX_OUTCOME_PAGE_SIZE) {
             throw new VelocityException(
                     ErrorCode.INVALID_INPUT,
-                    "limit=%s is outside 1 to %s".formatted(limit, VelocityClient.MAX_OUTCOME_PAGE_SIZE));
+                    "limit=%s is outside %s to %s".formatted(limit, minLimit, VelocityClient.MAX_OUTCOME_PAGE_SIZE));
         }
         OutcomeCursor cursor =
                 OutcomeCursor.parse(cursorText, streamName, call.cluster().getClusterId());
-        FeedCall feed = new FeedCall(call, stream, cursor, limit, options.withMaxStalenessMillis(0));
+        // Without a cursor, the feed starts at the oldest outcome that is retained.
+        ReadOptions feedOptions = cursorText == null ? options.withExpiredSkipped() : options;
+        FeedCall feed = new FeedCall(call, stream, cursor, limit, feedOptions.withMaxStalenessMillis(0));
         List<CompletableFuture<PartitionPage>> reads = IntStream.range(0, feed.getPartitionCount())
                 .mapToObj(partition -> feed.readPartition(partition, cursor.getExpectedCount(partition)))
                 .toList();
@@ -85,13 +89,12 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
                 ? Limits.MAX_OUTCOME_FEED_COUNT
                 : Math.min(
                         Math.min(limit, Limits.MAX_OUTCOME_FEED_COUNT), Math.max(32, 2 * limit / getPartitionCount()));
-        int heapLimit =
-                Math.max(1, MAX_PAGE_FIELD_COUNT / getPartitionCount() / Math.max(1, stream.getMaxOutcomeFieldCount()));
+        int heapLimit = MAX_PAGE_FIELD_COUNT / getPartitionCount() / Math.max(1, stream.getMaxOutcomeFieldCount());
         ByteWriter query = new ByteWriter()
                 .writeVarLong(stream.getId())
                 .writeVarLong(skipCount)
-                .writeVarLong(Math.min(partitionLimit, heapLimit))
-                .writeBoolean(true);
+                .writeVarLong(Math.max(1, Math.min(partitionLimit, heapLimit)))
+                .writeByte(RequestFlags.FEED_REPORTS_EXPIRY);
         return call.submitRead(FrameType.READ_OUTCOME_FEED, partition, false, query, options, this::decodePage);
     }
 
@@ -128,12 +131,21 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
         Map<Integer, Long> addedCounts = outcomes.stream()
                 .collect(Collectors.groupingBy(
                         outcome -> outcome.position().partition(), HashMap::new, Collectors.counting()));
+        long expiredCount = 0;
         for (PartitionPage page : pages) {
             long takenCount = addedCounts.getOrDefault(page.partition, 0L);
+            expiredCount += page.expiredCounts[(int) takenCount];
             addedCounts.put(page.partition, takenCount + page.expiredCounts[(int) takenCount]);
         }
+        if (expiredCount > 0 && !options.skipExpired()) {
+            throw new VelocityException(
+                    ErrorCode.OUTCOMES_EXPIRED,
+                    ("at least %s outcomes of guarded appends after the cursor have expired unread; to continue without"
+                                    + " them, read with skip_expired (--skip-expired, ReadOptions.withExpiredSkipped)")
+                            .formatted(expiredCount));
+        }
         return new OutcomePage(
-                outcomes, cursor.advance(addedCounts, timelinesByPartition).toString());
+                outcomes, cursor.advance(addedCounts, timelinesByPartition).toString(), expiredCount);
     }
 
     private int getPartitionCount() {

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param pinnedNodeId the only node to ask, with no hedging; {@link NodeAddress#NO_NODE} lets the client choose
  * @param allowPartial whether a read of a secondary key is answered without the source partitions that are unavailable;
  *     see {@link ReadResult#missingSources}
+ * @param skipExpired whether a page of the outcome feed may pass outcomes that have expired since the cursor; see {@link
+ *     OutcomePage#expiredCount}
  */
 public record ReadOptions(
         long maxStalenessMillis,
@@ -26,7 +28,8 @@ public record ReadOptions(
         boolean listSources,
         @Nullable Duration timeout,
         int pinnedNodeId,
-        boolean allowPartial)
+        boolean allowPartial,
+        boolean skipExpired)
         implements ReadConstraints {
     public static final ReadOptions DEFAULTS = new ReadOptions(0, null, false, null, NodeAddress.NO_NODE);
 
@@ -49,7 +52,7 @@ public record ReadOptions(
             boolean listSources,
             @Nullable Duration timeout,
             int pinnedNodeId) {
-        this(maxStalenessMillis, minPosition, listSources, timeout, pinnedNodeId, false);
+        this(maxStalenessMillis, minPosition, listSources, timeout, pinnedNodeId, false, false);
     }
 
     public ReadOptions withMaxStaleness(Duration maxStaleness) {
@@ -57,30 +60,35 @@ public record ReadOptions(
     }
 
     public ReadOptions withMaxStalenessMillis(long millis) {
-        return new ReadOptions(millis, minPosition, listSources, timeout, pinnedNodeId, allowPartial);
+        return new ReadOptions(millis, minPosition, listSources, timeout, pinnedNodeId, allowPartial, skipExpired);
     }
 
     /** Adds {@code token} to the minimum positions that are already set. */
     public ReadOptions withMinPosition(Token token) {
         Token merged = minPosition == null ? token : minPosition.merge(token);
-        return new ReadOptions(maxStalenessMillis, merged, listSources, timeout, pinnedNodeId, allowPartial);
+        return new ReadOptions(maxStalenessMillis, merged, listSources, timeout, pinnedNodeId, allowPartial, skipExpired);
     }
 
     public ReadOptions withSources() {
-        return new ReadOptions(maxStalenessMillis, minPosition, true, timeout, pinnedNodeId, allowPartial);
+        return new ReadOptions(maxStalenessMillis, minPosition, true, timeout, pinnedNodeId, allowPartial, skipExpired);
     }
 
     public ReadOptions withTimeout(Duration requestTimeout) {
         return new ReadOptions(
-                maxStalenessMillis, minPosition, listSources, requestTimeout, pinnedNodeId, allowPartial);
+                maxStalenessMillis, minPosition, listSources, requestTimeout, pinnedNodeId, allowPartial, skipExpired);
     }
 
     public ReadOptions withPinnedNode(int nodeId) {
-        return new ReadOptions(maxStalenessMillis, minPosition, listSources, timeout, nodeId, allowPartial);
+        return new ReadOptions(maxStalenessMillis, minPosition, listSources, timeout, nodeId, allowPartial, skipExpired);
     }
 
     /** Accepts an answer for a secondary key that names {@linkplain ReadResult#missingSources missing sources}. */
     public ReadOptions withPartialAllowed() {
-        return new ReadOptions(maxStalenessMillis, minPosition, listSources, timeout, pinnedNodeId, true);
+        return new ReadOptions(maxStalenessMillis, minPosition, listSources, timeout, pinnedNodeId, true, skipExpired);
+    }
+
+    /** Accepts a page of the outcome feed that passes {@linkplain OutcomePage#expiredCount expired outcomes}. */
+    public ReadOptions withExpiredSkipped() {
+        return new ReadOptions(maxStalenessMillis, minPosition, listSources, timeout, pinnedNodeId, allowPartial, true);
     }
 }

@@ -170,7 +170,11 @@ public final class VelocityClient implements AutoCloseable {
         return readOutcomesAsync(stream, cursor, DEFAULT_OUTCOME_PAGE_SIZE, ReadOptions.DEFAULTS);
     }
 
-    /** Returns up to {@code limit} outcomes after {@code cursor}, or from the start if it is null. Never stale. */
+    /**
+     * Returns up to {@code limit} outcomes after {@code cursor}, or from the start if it is null. Never stale. If the page
+     * would take a cursor past expired outcomes, the call fails with {@code OUTCOMES_EXPIRED} unless {@code options} have
+     * {@link ReadOptions#withExpiredSkipped}. With that option, a {@code limit} of 0 passes only the expired outcomes.
+     */
     public CompletableFuture<OutcomePage> readOutcomesAsync(
             String stream, @Nullable String cursor, int limit, ReadOptions options) {
         return calls.startCall(

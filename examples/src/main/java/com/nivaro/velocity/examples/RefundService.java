@@ -1,5 +1,6 @@
 package com.nivaro.velocity.examples;
 
+import org.jspecify.annotations.Nullable;
 import com.nivaro.velocity.client.DecisionRequest;
 import com.nivaro.velocity.client.DecisionResult;
 import com.nivaro.velocity.client.Event;
@@ -63,14 +64,20 @@ public final class RefundService {
 
     /** Pays the approvals that follow the stored cursor. Call it at start and then periodically. */
     public void payOutstandingRefunds() throws IOException {
-        OutcomePage page = client.readOutcomes(STREAM, Files.exists(cursorFile) ? Files.readString(cursorFile) : null);
+        OutcomePage page = readPage(Files.exists(cursorFile) ? Files.readString(cursorFile) : null);
         while (!page.outcomes().isEmpty()) {
             for (DecisionResult outcome : page.outcomes()) {
                 payIfApproved(outcome);
             }
             storeCursor(page.cursor());
-            page = client.readOutcomes(STREAM, page.cursor());
+            page = readPage(page.cursor());
         }
+    }
+
+    // Only the outcomes of guarded appends expire. That of a refund never does, so skipping them omits no payout.
+    private OutcomePage readPage(@Nullable String cursor) {
+        return client.readOutcomes(
+                STREAM, cursor, VelocityClient.DEFAULT_OUTCOME_PAGE_SIZE, ReadOptions.DEFAULTS.withExpiredSkipped());
     }
 
     // replayed() is not checked: the attempt that executed the decision may have crashed before it paid.

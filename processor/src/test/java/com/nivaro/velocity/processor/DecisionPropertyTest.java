@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor;
 
+import com.nivaro.velocity.protocol.frame.RequestFlags;
 import static com.nivaro.velocity.protocol.frame.FrameType.APPEND;
 import static com.nivaro.velocity.protocol.frame.FrameType.DECIDE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -212,7 +213,7 @@ class DecisionPropertyTest {
             int skipCount = Math.max(0, model.getFeedLength() - 100);
             ByteWriter feedRead = new ByteWriter()
                     .writeBytes(REQUESTS.encodeFeedRead(skipCount, 101))
-                    .writeBoolean(true);
+                    .writeByte(RequestFlags.FEED_REPORTS_EXPIRY);
             assertThat(replica.executeRead(FrameType.READ_OUTCOME_FEED, feedRead.toByteArray(), now)
                             .readList(page -> Answers.readOutcome(page, STREAM).reason()))
                     .isEqualTo(model.listFeedReasons(skipCount, now));

@@ -1,5 +1,8 @@
 package com.nivaro.velocity.processor;
 
+import com.nivaro.velocity.protocol.frame.RequestFlags;
+import com.nivaro.velocity.protocol.ErrorCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.processor.aggregate.EvaluationRules;
@@ -56,7 +59,7 @@ class FeedExpiryTest {
                     FrameType.READ_OUTCOME_FEED,
                     new ByteWriter()
                             .writeBytes(requests.encodeFeedRead(skipCount, 256))
-                            .writeBoolean(true)
+                            .writeByte(RequestFlags.FEED_REPORTS_EXPIRY)
                             .toByteArray(),
                     NOW + RETENTION_MILLIS - 1);
         }
@@ -137,6 +140,22 @@ class FeedExpiryTest {
     }
 
     @Test
+    void refusesAClientThatHidesExpiredOutcomesOnlyAtTheFirstOfThem() {
+        addPermanentOutcome();
+        addGuardedAppends(1, NOW);
+        addPermanentOutcome();
+        long expiryTime = NOW + RETENTION_MILLIS;
+        advanceLogTime(expiryTime);
+
+        assertThat(countOutcomes(0, 1, expiryTime)).isEqualTo(1);
+        assertThatThrownBy(() -> countOutcomes(1, 1, expiryTime))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_TOKEN)
+                .hasMessageContaining("velocity outcomes charges --after CURSOR --skip-expired --limit 0");
+        assertThat(countOutcomes(2, 1, expiryTime)).isEqualTo(1);
+        assertThat(countOutcomes(3, 1, expiryTime)).isZero();
+    }
+
+    @Test
     void omitsAGuardedOutcomeOfTheFirstReleaseOnceNoEventOfItsLogTimeCanBeRetained() {
         addGuardedAppends(1, NOW + Limits.MAX_FUTURE_MILLIS);
         addPermanentOutcome();
@@ -161,7 +180,7 @@ class FeedExpiryTest {
     /** Reads the feed from records as release 0.1.0 stored them, without their events. */
     private int countReleasedOutcomes() {
         ByteWriter request =
-                new ByteWriter().writeBytes(requests.encodeFeedRead(0, 10)).writeBoolean(true);
+                new ByteWriter().writeBytes(requests.encodeFeedRead(0, 10)).writeByte(RequestFlags.FEED_REPORTS_EXPIRY);
         PartitionState state = replica.getState();
         PreparedRead read = state.prepareRead(FrameType.READ_OUTCOME_FEED, new ByteReader(request.toByteArray()));
         byte[][] records = Arrays.stream(read.getRecordKeys())
@@ -177,8 +196,12 @@ class FeedExpiryTest {
     }
 
     private int countOutcomes(long skipCount, long asOf) {
-        return replica.executeRead(FrameType.READ_OUTCOME_FEED, requests.encodeFeedRead(skipCount, 10), asOf)
-                .readCount();
+        return countOutcomes(skipCount, RequestFlags.FEED_REPORTS_EXPIRY, asOf);
+    }
+
+    private int countOutcomes(long skipCount, int flag, long asOf) {
+        ByteWriter request = new ByteWriter().writeBytes(requests.encodeFeedRead(skipCount, 10)).writeByte(flag);
+        return replica.executeRead(FrameType.READ_OUTCOME_FEED, request.toByteArray(), asOf).readCount();
     }
 
     private List<Long> readOffsets(long firstSkipCount, long asOf) {
@@ -186,7 +209,7 @@ class FeedExpiryTest {
         for (long skipCount = firstSkipCount; ; requestCount++) {
             ByteWriter request = new ByteWriter().writeBytes(requests.encodeFeedRead(skipCount, 256));
             ByteReader answer = replica.executeRead(
-                    FrameType.READ_OUTCOME_FEED, request.writeBoolean(true).toByteArray(), asOf);
+                    FrameType.READ_OUTCOME_FEED, request.writeByte(RequestFlags.FEED_REPORTS_EXPIRY).toByteArray(), asOf);
             List<Answers.Outcome> page = answer.readList(reader -> Answers.readOutcome(reader, requests.getStream()));
             Timeline.readList(answer, new UUID(1, 1));
             for (int index = 0; index < page.size(); index++) {

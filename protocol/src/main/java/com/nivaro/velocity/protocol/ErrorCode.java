@@ -33,6 +33,8 @@ public enum ErrorCode {
     RESTORE_NOT_ACCEPTED(40, 409, false),
     /** The decision reads an aggregate that was added to a live schema, and whose window is not covered yet. */
     AGGREGATE_INCOMPLETE(50, 409, true),
+    /** The next page of the outcome feed would skip outcomes that have expired. The client reports it, and no node. */
+    OUTCOMES_EXPIRED(53, 410, false),
     /** The Java client has been closed. No node sends it. */
     CLIENT_CLOSED(51, 503, false),
     /** The thread in a blocking call of the Java client was interrupted. No node sends it. */

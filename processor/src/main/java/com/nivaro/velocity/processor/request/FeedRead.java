@@ -1,5 +1,7 @@
 package com.nivaro.velocity.processor.request;
 
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.FeedRecord;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
@@ -27,20 +29,24 @@ final class FeedRead implements PreparedRead {
     private final long skipCount;
     private final int limit;
 
+    /** A client of release 0.3.0 hides the expired outcomes from its caller, so its pages end before them. */
+    private final boolean reportsExpiry;
+
     /** The keys of {@link #limit} outcomes, then those of the spans that contain the first, by rising level. */
     private final byte[][] keys;
 
-    FeedRead(PartitionComponents components, int partitionCount, int streamId, long skipCount, int limit) {
+    FeedRead(PartitionComponents components, int partitionCount, int streamId, long skipCount, int limit, boolean reportsExpiry) {
         this.components = components;
         this.partitionCount = partitionCount;
         this.streamId = streamId;
         this.skipCount = skipCount;
         this.limit = limit;
+        this.reportsExpiry = reportsExpiry;
 
         int highestLevel = Math.min(
                 FeedRecord.MAX_SPAN_LEVEL,
                 Long.SIZE - Long.numberOfLeadingZeros(components.feed().getCount(streamId)) - 1);
-        int spanCount = canExpire() ? Math.max(0, highestLevel - FeedRecord.MIN_SPAN_LEVEL + 1) : 0;
+        int spanCount = reportsExpiry && canExpire() ? Math.max(0, highestLevel - FeedRecord.MIN_SPAN_LEVEL + 1) : 0;
         keys = new byte[limit + spanCount][];
         Arrays.setAll(
                 keys,
@@ -60,18 +66,29 @@ final class FeedRead implements PreparedRead {
     }
 
     @Override
+    public @Nullable VelocityException findRefusal(byte[] @Nullable [] stored, long asOf) {
+        return !reportsExpiry && isDecided(0) && canExpire() && findOutcome(stored[0]) == null
+                ? new VelocityException(
+                        ErrorCode.INVALID_TOKEN,
+                        ("the next outcome has expired unread; to continue without it, take the cursor that `velocity"
+                                        + " outcomes %s --after CURSOR --skip-expired --limit 0` prints, or upgrade the client")
+                                .formatted(getStream().name()))
+                : null;
+    }
+
+    @Override
     public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
         List<byte[]> page = new ArrayList<>();
         List<Long> expiredCounts = new ArrayList<>();
         int pageBytes = 0;
         int maxPageBytes = Math.min(MAX_PAGE_BYTES, MAX_TOTAL_PAGE_BYTES / partitionCount);
         ExpiredOutcomeRanges expiredRanges = components.feed().getExpiredRanges(streamId);
-        long expiredCount =
-                Math.max(countExpiredInSpan(stored), expiredRanges.countExpired(skipCount, getExpiredTime()));
+        long expiredCount = reportsExpiry
+                ? Math.max(countExpiredInSpan(stored), expiredRanges.countExpired(skipCount, getExpiredTime())) : 0;
 
         for (long index = expiredCount; index < limit && isDecided(index) && pageBytes < maxPageBytes; index++) {
             byte[] outcome = findOutcome(stored[(int) index]);
-            if (outcome == null && canExpire()) {
+            if (outcome == null && reportsExpiry && canExpire()) {
                 expiredCount++;
                 continue;
             }

@@ -136,11 +136,8 @@ public final class ReadRequests {
         if (skipCount < 0) {
             throw RequestValidator.createInvalidInput("the number of outcomes to skip exceeds 63 bits");
         }
-        if (body.hasRemaining()) {
-            // Only nodes of release 0.3.0 need this flag, and its clients omit it in their first attempt.
-            body.readBoolean();
-        }
-        return new FeedRead(components, validator.getPartitionCount(), streamId, skipCount, (int) limit);
+        boolean reportsExpiry = body.hasRemaining() && body.readByte() == RequestFlags.FEED_REPORTS_EXPIRY;
+        return new FeedRead(components, validator.getPartitionCount(), streamId, skipCount, (int) limit, reportsExpiry);
     }
 
     /** Lists the delivered offsets of {@code sources} unless it is null. */

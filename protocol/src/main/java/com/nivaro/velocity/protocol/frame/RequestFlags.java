@@ -12,5 +12,11 @@ public final class RequestFlags {
     public static final int LIST_SOURCES = 1;
     public static final int ALLOW_PARTIAL = 2;
 
+    /**
+     * Ends a {@code READ_OUTCOME_FEED} whose client tells its caller of expired outcomes. Release 0.3.0 sends 1 or nothing,
+     * and takes any value but 0 for 1.
+     */
+    public static final int FEED_REPORTS_EXPIRY = 2;
+
     private RequestFlags() {}
 }

@@ -112,7 +112,8 @@ record RequestTarget(List<String> segments, Map<String, List<String>> parameters
                 getBoolean("sources"),
                 getTimeout(defaultTimeoutMillis),
                 NodeAddress.NO_NODE,
-                getBoolean("allow_partial"));
+                getBoolean("allow_partial"),
+ getBoolean("skip_expired"));
         for (String token : getValues("min_position")) {
             try {
                 options = options.withMinPosition(Token.parse(token));

@@ -208,6 +208,10 @@ paths:
         - $ref: "#/components/parameters/stream"
         - {name: after, in: query, description: The previous page's `cursor`., schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - name: skip_expired
+          in: query
+          description: Without it, a page that would take `after` past expired outcomes is an `outcomes_expired`.
+          schema: {type: boolean, default: false}
         - $ref: "#/components/parameters/timeout_ms"
         - $ref: "#/components/parameters/min_position"
         - $ref: "#/components/parameters/max_staleness_ms"
@@ -562,10 +566,11 @@ components:
       unevaluatedProperties: false
     OutcomePage:
       type: object
-      required: [outcomes, cursor]
+      required: [outcomes, cursor, expired_count]
       properties:
         outcomes: {type: array, items: {$ref: "#/components/schemas/Outcome"}}
         cursor: {type: string}
+        expired_count: {type: integer, description: How many outcomes this page has passed because they expired unread.}
       additionalProperties: false
     AppendResults:
       type: object
@@ -607,7 +612,7 @@ components:
               enum: [invalid_input, invalid_token, incompatible, unauthenticated, forbidden, unknown_stream, unknown_key_name,
                 unknown_decision, not_found, method_not_allowed, restore_not_accepted, aggregate_incomplete, too_large,
                 identity_conflict, overloaded, internal_error, not_owner, wrong_shard, no_quorum, position_not_reached,
-                outcome_unknown]
+                outcome_unknown, outcomes_expired]
             retryable: {type: boolean, description: Whether the same request can succeed later.}
             outcome_unknown: {type: boolean, description: Whether a write may have taken effect.}
       unevaluatedProperties: false

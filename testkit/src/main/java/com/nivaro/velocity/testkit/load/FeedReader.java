@@ -41,8 +41,9 @@ final class FeedReader extends Request<OutcomePage> {
 
     @Override
     CompletableFuture<OutcomePage> sendAttempt(VelocityClient client) {
+        // Only refunds are audited, and their outcomes never expire.
         return client.readOutcomesAsync(
-                PaymentsSchema.STREAM, cursor, VelocityClient.MAX_OUTCOME_PAGE_SIZE, ReadOptions.DEFAULTS);
+                PaymentsSchema.STREAM, cursor, VelocityClient.MAX_OUTCOME_PAGE_SIZE, ReadOptions.DEFAULTS.withExpiredSkipped());
     }
 
     @Override

@@ -1,5 +1,9 @@
-package com.nivaro.velocity.server;
+package com.nivaro.velocity.server.http;
 
+import com.nivaro.velocity.server.InProcessCluster;
+import tools.jackson.databind.JsonNode;
+import com.nivaro.velocity.protocol.ErrorCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static com.nivaro.velocity.server.InProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,12 +26,13 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A consumer of the feed passes the outcomes that have expired with their events. */
+/** A cursor passes the outcomes that have expired with their events only if its consumer asks for that. */
 @Tag("extended")
 class OutcomeExpiryTest {
     private static final String STREAM = "transactions";
     private static final long RETENTION_MILLIS = Duration.ofDays(1).toMillis();
     private static final long LIFETIME_MILLIS = 5000;
+    private static final ReadOptions SKIP_EXPIRED = ReadOptions.DEFAULTS.withExpiredSkipped();
 
     @Test
     void continuesEveryCursorAfterTheExpiredOutcomes(@TempDir Path directory) throws IOException {
@@ -59,6 +64,26 @@ class OutcomeExpiryTest {
                 // The feed follows log time, which this duplicate advances.
                 appendEvents(client, "kept1-", 1, keptTime);
 
+                assertThatThrownBy(() -> client.readOutcomes(STREAM, earlyCursor))
+                        .hasFieldOrPropertyWithValue("code", ErrorCode.OUTCOMES_EXPIRED);
+                try (RawHttpConnection http = new RawHttpConnection(cluster.getHttpPort(1))) {
+                    String path = "/v1/streams/transactions/outcomes?after=" + earlyCursor;
+                    assertThat(http.get(path).status()).isEqualTo(410);
+                    JsonNode page = http.get(path + "&skip_expired=true").requireOk();
+                    assertThat(page.get("outcomes")).hasSize(2);
+                    long expiredCount = page.get("expired_count").asLong();
+                    OutcomePage end = client.readOutcomes(STREAM, page.get("cursor").asString(), 1, SKIP_EXPIRED);
+                    assertThat(expiredCount + end.expiredCount()).isEqualTo(1196);
+                }
+                assertThat(client.readOutcomes(STREAM, null).expiredCount()).isPositive();
+
+                OutcomePage skipped = client.readOutcomes(STREAM, earlyCursor, 0, SKIP_EXPIRED);
+                assertThat(skipped.outcomes()).isEmpty();
+                assertThat(skipped.expiredCount()).isEqualTo(596);
+                assertThat(client.readOutcomes(STREAM, skipped.cursor(), 1, ReadOptions.DEFAULTS).outcomes())
+                        .extracting(DecisionResult::eventId)
+                        .containsExactly("kept2-0");
+
                 List<String> eventIds = new ArrayList<>();
                 String endCursor = readToEnd(client, null, eventIds);
                 assertThat(eventIds).containsExactlyInAnyOrder("kept1-0", "kept2-0", "kept2-1");
@@ -75,7 +100,7 @@ class OutcomeExpiryTest {
     }
 
     private static String readToEnd(VelocityClient client, @Nullable String cursor, List<String> eventIds) {
-        OutcomePage page = client.readOutcomes(STREAM, cursor, 1, ReadOptions.DEFAULTS);
+        OutcomePage page = client.readOutcomes(STREAM, cursor, 1, SKIP_EXPIRED);
         page.outcomes().stream().map(DecisionResult::eventId).forEach(eventIds::add);
         return page.outcomes().isEmpty() ? page.cursor() : readToEnd(client, page.cursor(), eventIds);
     }
