@@ -27,6 +27,7 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 | | When a node halts | [Halts](design/halts.md) |
 | Loss and restore | Backups and the scrub | [Backup](design/backup.md) |
 | | Timelines, tokens and feed cursors | [Lineage](design/lineage.md) |
+| | Lost tokens and cursors after a rollback | [Epoch history](design/epoch-history.md) |
 | | Accepted data loss in a partition | [Robustness](design/robustness.md) |
 | | Accepted data loss in the metadata group | [Metadata loss](design/metadata-loss.md) |
 | Authorizations | The budget of the whole path | [Authorization path](design/authorization-path.md) |

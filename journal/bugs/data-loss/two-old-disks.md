@@ -35,7 +35,7 @@ loss also serves after the rollback. Waiting in both would need an operator afte
 taken before node 3 went down, but after the last generation that it stored, and one detected copy beside one such snapshot.
 
 Only a client knows the difference. Its token names an offset that the partition has not reached, so its read ends with `position_not_reached` until new writes
-pass that offset. A token does not stop the partition: tokens are not authenticated, so any reader could then stop all writes with an invented one.
+pass that offset. That was wrong: the next election's skip passed it at once. [The epoch history](../../design/epoch-history.md) corrects this. A token does not stop the partition: tokens are not authenticated, so any reader could then stop all writes with an invented one.
 
 `OldDiskTest.waitsAfterTwoBlockLevelRollbacksThatNothingShows` keeps this case as an expected failure.
 

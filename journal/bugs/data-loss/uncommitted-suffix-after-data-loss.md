@@ -1,6 +1,6 @@
 # Lost tokens and cursors match a survivor's uncommitted entries
 
-**Found** by an independent check of a recorded history. Fixed for tokens and marks; **partly open** for cursors.
+**Found** by an independent check of a recorded history. Fixed for tokens and marks at feature level 2. For cursors, [the epoch history](../../design/epoch-history.md) of level 3 replaces `STEP_DOWN`, and closes what remained.
 
 **Symptom.** An owner is cut off, and logs requests that never commit. The other two replicas elect an owner, acknowledge other writes, and then both lose their disks.
 After `accept-data-loss`, 5 of 5 reads with the token of a lost write were answered without it. A feed consumer that had read 5 lost outcomes skipped the first 5 approvals of the survivor's uncommitted entries.
@@ -17,7 +17,7 @@ After an ordinary election the new owner logs a command at once, which cancels i
 
 **Test.** `UncommittedSuffixTest`, and `ForkedFeedTest` for the checkpoint. On real processes, 0 of 5 lost tokens are now accepted, and no approval is skipped.
 
-## What remains
+## What remained at level 2
 
 Take a second history, in which the entries reached a peer just before the cut, and the next owner committed them. The survivor and a cursor, which holds only counts, are the same in both.
 One history needs the cursor moved back, and the other does not, so no rule on these inputs is exact. A repeat has the same `decision_id`, and a skipped approval is never paid, so the rule prefers the repeat.
@@ -30,10 +30,10 @@ One history needs the cursor moved back, and the other does not, so no rule on t
 The repeat is common in this case: in an independent test under load, a cursor repeated 1 to 12 outcomes in 5 of 8 rounds with a cut-off or paused owner, and skipped none.
 By reading, an owner that stops for a reboot or finds its disk old logs no `STEP_DOWN` either.
 
-`UncommittedSuffixTest` has an expected failure for the repeat and for the crash. The following were considered, and not built.
+`UncommittedSuffixTest` had an expected failure for the repeat and for the crash. The following were considered, and not built.
 
 | Option | Why not |
 |---|---|
 | Fork at the commit offset in the survivor's memory | A restarted survivor knows only its checkpoint, so every ordinary recovery would repeat kept approvals. |
 | Drop the entries | They may have been acknowledged. |
-| Give each epoch a count in the cursor, as each timeline has | This would be exact, and is the fix left to try. Released clients never remove a count, so their cursors would grow with every election. |
+| Give each epoch a count in the cursor, as each timeline has | This would be exact, and was built at level 3. Released clients never remove a count, so their cursors would grow with every election. |

@@ -1,6 +1,5 @@
 package com.nivaro.velocity.cli;
 
-import com.nivaro.velocity.cli.data.OutcomesCommand;
 import com.nivaro.velocity.cli.admin.BackupCommand;
 import com.nivaro.velocity.cli.admin.CheckpointCommand;
 import com.nivaro.velocity.cli.admin.CredentialCommand;
@@ -15,6 +14,7 @@ import com.nivaro.velocity.cli.data.ConnectCommand;
 import com.nivaro.velocity.cli.data.DecideCommand;
 import com.nivaro.velocity.cli.data.GetCommand;
 import com.nivaro.velocity.cli.data.ImportCommand;
+import com.nivaro.velocity.cli.data.OutcomesCommand;
 import com.nivaro.velocity.cli.testing.BenchmarkCommand;
 import com.nivaro.velocity.cli.testing.ClusterCommand;
 import com.nivaro.velocity.cli.testing.DemoCommand;

@@ -1,18 +1,18 @@
 package com.nivaro.velocity.client;
 
-import com.nivaro.velocity.protocol.frame.RequestFlags;
 import com.nivaro.velocity.client.internal.call.Call;
 import com.nivaro.velocity.client.internal.call.FutureResults;
-import com.nivaro.velocity.client.internal.codec.OutcomeCursor;
 import com.nivaro.velocity.client.internal.codec.ReadHeader;
 import com.nivaro.velocity.client.internal.codec.StreamCodec;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FeedHistory;
 import com.nivaro.velocity.protocol.Limits;
-import com.nivaro.velocity.protocol.Timeline;
+import com.nivaro.velocity.protocol.OutcomeCursor;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.RequestFlags;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -30,12 +30,12 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
 
     /** {@code expiredCounts} has the number of expired outcomes from the cursor to each outcome, and to the page's end. */
     private record PartitionPage(
-            int partition, List<DecisionResult> outcomes, List<Timeline> timelines, long[] expiredCounts) {
+            int partition, List<DecisionResult> outcomes, FeedHistory history, long[] expiredCounts) {
         PartitionPage addExpiredCount(long count) {
             return new PartitionPage(
                     partition,
                     outcomes,
-                    timelines,
+                    history,
                     Arrays.stream(expiredCounts).map(own -> own + count).toArray());
         }
     }
@@ -60,10 +60,10 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
         return FutureResults.whenAllDone(reads, () -> feed.createPage(reads));
     }
 
-    /** Reads again if the timelines in the answer show that {@code skipCount} was not the cursor's position. */
+    /** Reads again if the history in the answer shows that {@code skipCount} was not the cursor's position. */
     private CompletableFuture<PartitionPage> readPartition(int partition, long skipCount) {
         return requestPage(partition, skipCount, false).thenCompose(page -> {
-            long consumedCount = cursor.getConsumedCount(partition, page.timelines);
+            long consumedCount = cursor.getConsumedCount(partition, page.history);
             return consumedCount == skipCount
                     ? skipExpiredOutcomes(page, skipCount, 0)
                     : readPartition(partition, consumedCount);
@@ -78,7 +78,8 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
         }
         long expiredCount = earlierExpiredCount + page.expiredCounts[0];
         return requestPage(page.partition, skipCount + expiredCount, true)
-                .thenCompose(next -> next.timelines.equals(page.timelines)
+                .thenCompose(next -> cursor.getConsumedCount(page.partition, next.history) == skipCount
+                                && next.history.timelines().equals(page.history.timelines())
                         ? skipExpiredOutcomes(next, skipCount, expiredCount)
                         : readPartition(page.partition, skipCount));
     }
@@ -102,12 +103,9 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
         ReadHeader.read(answer, partition);
         List<DecisionResult> outcomes = answer.readList(
                 element -> DecisionCalls.readOwnOutcome(call.cluster(), stream, true, element, partition));
-        List<Timeline> timelines = Timeline.readList(answer, call.cluster().getClusterId());
         long[] expiredCounts = new long[outcomes.size() + 1];
-        if (answer.hasRemaining()) {
-            Arrays.setAll(expiredCounts, index -> answer.readCounter());
-        }
-        return new PartitionPage(partition, outcomes, timelines, expiredCounts);
+        FeedHistory history = FeedHistory.read(answer, cursor.clusterId(), expiredCounts);
+        return new PartitionPage(partition, outcomes, history, expiredCounts);
     }
 
     /** Takes the oldest outcomes first. A partition that failed is skipped, unless the page would seem to be the end. */
@@ -125,9 +123,9 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
         if (outcomes.isEmpty()) {
             reads.forEach(FutureResults::getResult);
         }
-        Map<Integer, List<Timeline>> timelinesByPartition =
-                pages.stream().collect(Collectors.toMap(PartitionPage::partition, PartitionPage::timelines));
-        cursor.requireCommonTimeline(call.cluster().getClusterId(), timelinesByPartition.values());
+        Map<Integer, FeedHistory> historyByPartition =
+                pages.stream().collect(Collectors.toMap(PartitionPage::partition, PartitionPage::history));
+        cursor.requireCommonTimeline(historyByPartition.values());
         Map<Integer, Long> addedCounts = outcomes.stream()
                 .collect(Collectors.groupingBy(
                         outcome -> outcome.position().partition(), HashMap::new, Collectors.counting()));
@@ -144,8 +142,10 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
                                     + " them, read with skip_expired (--skip-expired, ReadOptions.withExpiredSkipped)")
                             .formatted(expiredCount));
         }
-        return new OutcomePage(
-                outcomes, cursor.advance(addedCounts, timelinesByPartition).toString(), expiredCount);
+        OutcomeCursor next = cursor.advance(addedCounts, historyByPartition);
+        // A consumer with the client of 0.3.0 passes expired outcomes through such a read, and must parse its cursor.
+        boolean keepsFormat = limit == 0 && cursor.marksByPartition().isEmpty();
+        return new OutcomePage(outcomes, (keepsFormat ? next.withoutMarks() : next).toString(), expiredCount);
     }
 
     private int getPartitionCount() {

@@ -2,6 +2,7 @@ package com.nivaro.velocity.client;
 
 import com.nivaro.velocity.client.internal.call.Call;
 import com.nivaro.velocity.client.internal.call.FutureResults;
+import com.nivaro.velocity.protocol.LostOffsets;
 import com.nivaro.velocity.protocol.OpaqueText;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.Timeline;
@@ -22,7 +23,11 @@ public final class Lineage {
     private final List<Partition> partitions;
 
     /** {@code timelines} count offsets. */
-    record Partition(long offset, List<Timeline> timelines) {
+    record Partition(long offset, List<Timeline> timelines, LostOffsets lostOffsets) {
+        boolean hasOffset(long earlierOffset) {
+            return earlierOffset <= offset && !lostOffsets.contains(earlierOffset);
+        }
+
         UUID findTimelineId(long earlierOffset) {
             int index = timelines.size() - 1;
             while (index > 0 && timelines.get(index).inheritedCount() >= earlierOffset) {
@@ -59,7 +64,7 @@ public final class Lineage {
         Mark mark = Mark.parse(earlierMark);
         return mark.offsets.size() == partitions.size()
                 && IntStream.range(0, partitions.size())
-                        .allMatch(index -> mark.offsets.get(index) <= partitions.get(index).offset)
+                        .allMatch(index -> partitions.get(index).hasOffset(mark.offsets.get(index)))
                 && mark.timelinesHash == hashTimelines(mark.offsets);
     }
 
@@ -95,7 +100,8 @@ public final class Lineage {
                         new ByteWriter(0),
                         (answer, answerPartition, nodeId) -> new Partition(
                                 Position.read(answer, answerPartition).offset(),
-                                Timeline.readList(answer, call.cluster().getClusterId()))))
+                                Timeline.readList(answer, call.cluster().getClusterId()),
+                                answer.hasRemaining() ? LostOffsets.read(answer) : LostOffsets.NONE)))
                 .toList();
         return FutureResults.whenAllDone(
                 answers,

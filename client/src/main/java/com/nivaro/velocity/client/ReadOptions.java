@@ -66,7 +66,8 @@ public record ReadOptions(
     /** Adds {@code token} to the minimum positions that are already set. */
     public ReadOptions withMinPosition(Token token) {
         Token merged = minPosition == null ? token : minPosition.merge(token);
-        return new ReadOptions(maxStalenessMillis, merged, listSources, timeout, pinnedNodeId, allowPartial, skipExpired);
+        return new ReadOptions(
+                maxStalenessMillis, merged, listSources, timeout, pinnedNodeId, allowPartial, skipExpired);
     }
 
     public ReadOptions withSources() {
@@ -79,7 +80,8 @@ public record ReadOptions(
     }
 
     public ReadOptions withPinnedNode(int nodeId) {
-        return new ReadOptions(maxStalenessMillis, minPosition, listSources, timeout, nodeId, allowPartial, skipExpired);
+        return new ReadOptions(
+                maxStalenessMillis, minPosition, listSources, timeout, nodeId, allowPartial, skipExpired);
     }
 
     /** Accepts an answer for a secondary key that names {@linkplain ReadResult#missingSources missing sources}. */

@@ -3,7 +3,9 @@ package com.nivaro.velocity.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.nivaro.velocity.client.internal.codec.OutcomeCursor;
+import com.nivaro.velocity.protocol.FeedHistory;
+import com.nivaro.velocity.protocol.LostOffsets;
+import com.nivaro.velocity.protocol.OutcomeCursor;
 import com.nivaro.velocity.protocol.Timeline;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 
 /** Cursors and marks against a model of one partition, whose history forks at random. */
@@ -41,12 +44,13 @@ final class LineageTest {
                 History history = extendHistory(histories, random);
                 OutcomeCursor cursor = OutcomeCursor.parse(
                         text, STREAM, history.timelines.get(0).id());
-                int start = (int) cursor.getConsumedCount(0, history.timelines);
+                FeedHistory feed = new FeedHistory(history.timelines, List.of());
+                int start = (int) cursor.getConsumedCount(0, feed);
                 assertThat(consumed).as("seed=%s", seed).containsAll(history.items.subList(0, start));
                 List<Long> page =
                         history.items.subList(start, Math.min(start + random.nextInt(6), history.items.size()));
                 page.forEach(item -> assertThat(consumed.add(item)).isTrue());
-                text = cursor.advance(Map.of(0, (long) page.size()), Map.of(0, history.timelines))
+                text = cursor.advance(Map.of(0, (long) page.size()), Map.of(0, feed))
                         .toString();
             }
         }
@@ -61,7 +65,8 @@ final class LineageTest {
             Map<String, History> historyByMark = new HashMap<>();
             for (int step = 0; step < 20; step++) {
                 History history = extendHistory(histories, random);
-                Lineage lineage = new Lineage(List.of(new Lineage.Partition(history.items.size(), history.timelines)));
+                Lineage lineage = new Lineage(
+                        List.of(new Lineage.Partition(history.items.size(), history.timelines, LostOffsets.NONE)));
                 itemByMark.forEach(
                         (mark, item) -> assertThat(lineage.contains(mark)).isEqualTo(history.items.contains(item)));
                 historyByMark.forEach((mark, marked) ->
@@ -73,10 +78,25 @@ final class LineageTest {
     }
 
     @Test
+    void containsNoMarkThatARollbackHasTaken() {
+        List<Timeline> timelines = List.of(new Timeline(new UUID(1, 2), 0));
+        LongFunction<String> markAt =
+                offset -> new Lineage(List.of(new Lineage.Partition(offset, timelines, LostOffsets.NONE))).getMark();
+        LostOffsets gap = new LostOffsets(List.of(new LostOffsets.Range(5, 1L << 30)));
+        Lineage lineage = new Lineage(List.of(new Lineage.Partition(1L << 30, timelines, gap)));
+
+        assertThat(lineage.contains(markAt.apply(5))).isTrue();
+        assertThat(lineage.contains(markAt.apply(6))).isFalse();
+        assertThat(lineage.hasForkedSince(markAt.apply(6))).isTrue();
+    }
+
+    @Test
     void refusesTheCursorOfAnUnrelatedCluster() {
         UUID clusterId = new UUID(3, 4);
-        OutcomeCursor cursor = OutcomeCursor.parse(null, STREAM, new UUID(1, 2));
-        assertThatThrownBy(() -> cursor.requireCommonTimeline(clusterId, List.of(List.of(new Timeline(clusterId, 0)))))
+        OutcomeCursor cursor = OutcomeCursor.parse(
+                OutcomeCursor.parse(null, STREAM, new UUID(1, 2)).toString(), STREAM, clusterId);
+        assertThatThrownBy(() -> cursor.requireCommonTimeline(
+                        List.of(new FeedHistory(List.of(new Timeline(clusterId, 0)), List.of()))))
                 .hasMessageContaining("shares no history");
     }
 

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.client;
 
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.LostOffsets;
 import com.nivaro.velocity.protocol.Timeline;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.ArrayList;
@@ -20,12 +21,12 @@ public final class FakeHistory {
     /** Returns the lineage of another cluster, which has a partition at each of {@code offsets}. */
     public static Lineage createLineage(LongStream offsets) {
         List<Timeline> otherTimelines = List.of(new Timeline(new UUID(2, 0), 0));
-        return new Lineage(offsets.mapToObj(each -> new Lineage.Partition(each, otherTimelines))
+        return new Lineage(offsets.mapToObj(each -> new Lineage.Partition(each, otherTimelines, LostOffsets.NONE))
                 .toList());
     }
 
     public Lineage markHistory() {
-        return new Lineage(List.of(new Lineage.Partition(++offset, List.copyOf(timelines))));
+        return new Lineage(List.of(new Lineage.Partition(++offset, List.copyOf(timelines), LostOffsets.NONE)));
     }
 
     /** See {@link VelocityClient#registerSourceAsync}. */

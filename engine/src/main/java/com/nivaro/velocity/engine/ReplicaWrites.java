@@ -31,6 +31,7 @@ final class ReplicaWrites {
     private final WriteForwarder forwarder;
     private final ForwardedWriteReceiver forwardedWriteReceiver;
     private final HorizonLag horizonLag;
+    private final RestartTracker restartTracker;
     private @Nullable Owner owner;
 
     /** The last epoch in which this replica has asked for a confirmation of the schema. */
@@ -43,6 +44,7 @@ final class ReplicaWrites {
         this.partition = partition;
         this.raft = raft;
         this.replicaState = replicaState;
+        restartTracker = new RestartTracker(raft);
         horizonLag = new HorizonLag(context.clock());
         admission = new WriteAdmission(context, raft, replicaState, () -> owner);
         forwarder = new WriteForwarder(context, partition, raft);
@@ -52,6 +54,10 @@ final class ReplicaWrites {
 
     WriteAdmission getAdmission() {
         return admission;
+    }
+
+    RestartTracker getRestartTracker() {
+        return restartTracker;
     }
 
     WriteForwarder getForwarder() {
@@ -113,6 +119,7 @@ final class ReplicaWrites {
                     replicaState.getStorage(),
                     replicaState.getCheckpointer(),
                     horizonLag,
+                    restartTracker.hasRestartedSince(replicaState.getState().getEpoch()),
                     nowNanos);
         }
         if (owner != null) {
@@ -152,6 +159,7 @@ final class ReplicaWrites {
     }
 
     void onOwnerChanged(int ownerNodeId, long epoch) {
+        restartTracker.onOwnerChanged(ownerNodeId, epoch);
         if (owner != null) {
             owner.abortWrites(write -> write.request.redirect(ownerNodeId, epoch));
             owner = null;

@@ -177,6 +177,7 @@ public final class Shard implements AutoCloseable {
     public void onPeerDisconnected(int nodeId) {
         for (Replica replica : replicas.getAll()) {
             replica.getRaft().onPeerDisconnected(nodeId, inputClock.readNanos());
+            replica.getWrites().getRestartTracker().onPeerDisconnected(nodeId, inputClock.readNanos());
         }
     }
 

@@ -1,6 +1,5 @@
 package com.nivaro.velocity.examples;
 
-import org.jspecify.annotations.Nullable;
 import com.nivaro.velocity.client.DecisionRequest;
 import com.nivaro.velocity.client.DecisionResult;
 import com.nivaro.velocity.client.Event;
@@ -21,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Pays every approved refund exactly once, wherever the process crashes. The outcome feed repeats an approval until the

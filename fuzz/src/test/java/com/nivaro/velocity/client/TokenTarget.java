@@ -3,11 +3,12 @@ package com.nivaro.velocity.client;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.client.internal.codec.OutcomeCursor;
 import com.nivaro.velocity.fuzz.FuzzTarget;
 import com.nivaro.velocity.fuzz.Inputs;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.LostOffsets;
 import com.nivaro.velocity.protocol.OpaqueText;
+import com.nivaro.velocity.protocol.OutcomeCursor;
 import com.nivaro.velocity.protocol.Timeline;
 import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.protocol.VelocityException;
@@ -19,8 +20,8 @@ import java.util.function.Function;
 /** Parses the input as text, and as the content of a token, a cursor and a mark with a valid checksum. */
 public final class TokenTarget implements FuzzTarget {
     private static final String STREAM = "transactions";
-    private static final Lineage LINEAGE =
-            new Lineage(List.of(new Lineage.Partition(9, List.of(new Timeline(Inputs.LAYOUT.getClusterId(), 0)))));
+    private static final Lineage LINEAGE = new Lineage(List.of(
+            new Lineage.Partition(9, List.of(new Timeline(Inputs.LAYOUT.getClusterId(), 0)), LostOffsets.NONE)));
 
     @Override
     public List<byte[]> createSeeds() {

@@ -319,8 +319,22 @@ public final class PartitionState implements AutoCloseable {
         return components.lineage().hasStepDownAt(getOffset());
     }
 
+    public PartitionLineage getLineage() {
+        return components.lineage();
+    }
+
+    /** See {@link PartitionLineage#hasUnprovenOutcomes}. */
+    public boolean hasUnprovenOutcomes() {
+        return components.lineage().hasUnprovenOutcomes(components.feed());
+    }
+
     public LostOffsets getLostOffsets() {
         return components.lineage().getLostOffsets(getOffset());
+    }
+
+    /** Returns whether {@link #getLostOffsets} contains {@code offset}. */
+    public boolean hasLostOffset(long offset) {
+        return components.lineage().hasLostOffset(offset, getOffset());
     }
 
     /** Freezes the changes since the previous checkpoint, which must have completed. */

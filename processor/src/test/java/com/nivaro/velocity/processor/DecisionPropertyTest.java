@@ -1,6 +1,5 @@
 package com.nivaro.velocity.processor;
 
-import com.nivaro.velocity.protocol.frame.RequestFlags;
 import static com.nivaro.velocity.protocol.frame.FrameType.APPEND;
 import static com.nivaro.velocity.protocol.frame.FrameType.DECIDE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.RequestFlags;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,20 +1,20 @@
 package com.nivaro.velocity.processor;
 
-import com.nivaro.velocity.protocol.frame.RequestFlags;
-import com.nivaro.velocity.protocol.ErrorCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.processor.aggregate.EvaluationRules;
 import com.nivaro.velocity.processor.format.FeedRecord;
 import com.nivaro.velocity.processor.request.PreparedRead;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.Timeline;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.RequestFlags;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -200,8 +200,11 @@ class FeedExpiryTest {
     }
 
     private int countOutcomes(long skipCount, int flag, long asOf) {
-        ByteWriter request = new ByteWriter().writeBytes(requests.encodeFeedRead(skipCount, 10)).writeByte(flag);
-        return replica.executeRead(FrameType.READ_OUTCOME_FEED, request.toByteArray(), asOf).readCount();
+        ByteWriter request = new ByteWriter()
+                .writeBytes(requests.encodeFeedRead(skipCount, 10))
+                .writeByte(flag);
+        return replica.executeRead(FrameType.READ_OUTCOME_FEED, request.toByteArray(), asOf)
+                .readCount();
     }
 
     private List<Long> readOffsets(long firstSkipCount, long asOf) {
@@ -209,7 +212,9 @@ class FeedExpiryTest {
         for (long skipCount = firstSkipCount; ; requestCount++) {
             ByteWriter request = new ByteWriter().writeBytes(requests.encodeFeedRead(skipCount, 256));
             ByteReader answer = replica.executeRead(
-                    FrameType.READ_OUTCOME_FEED, request.writeByte(RequestFlags.FEED_REPORTS_EXPIRY).toByteArray(), asOf);
+                    FrameType.READ_OUTCOME_FEED,
+                    request.writeByte(RequestFlags.FEED_REPORTS_EXPIRY).toByteArray(),
+                    asOf);
             List<Answers.Outcome> page = answer.readList(reader -> Answers.readOutcome(reader, requests.getStream()));
             Timeline.readList(answer, new UUID(1, 1));
             for (int index = 0; index < page.size(); index++) {

@@ -2,14 +2,22 @@ package com.nivaro.velocity.protocol;
 
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.Comparator;
 import java.util.List;
 
-/** The offsets that a partition has skipped after accepted data loss. A token with one of them names a lost write. */
+/** The offsets that a partition has skipped after an election, a restart or accepted data loss. A token with one of them names a lost write. */
 public record LostOffsets(List<Range> ranges) {
     public static final LostOffsets NONE = new LostOffsets(List.of());
 
     /** The offsets strictly between {@code keptOffset} and {@code nextOffset}. */
     public record Range(long keptOffset, long nextOffset) {}
+
+    public LostOffsets {
+        ranges = ranges.stream()
+                .distinct()
+                .sorted(Comparator.comparingLong(Range::nextOffset))
+                .toList();
+    }
 
     /** For a partition at {@code offset} of which nothing else is known: no earlier timeline counts as kept. */
     public static LostOffsets assumeAllLost(long offset) {
@@ -27,7 +35,12 @@ public record LostOffsets(List<Range> ranges) {
     }
 
     public boolean contains(long offset) {
-        return !ranges.isEmpty()
-                && ranges.stream().anyMatch(range -> offset > range.keptOffset && offset < range.nextOffset);
+        // Most tokens are newer than every range, and end the loop at once.
+        for (int index = ranges.size() - 1; index >= 0 && offset < ranges.get(index).nextOffset; index--) {
+            if (offset > ranges.get(index).keptOffset) {
+                return true;
+            }
+        }
+        return false;
     }
 }

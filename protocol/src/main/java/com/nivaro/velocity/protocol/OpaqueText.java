@@ -14,6 +14,8 @@ public enum OpaqueText {
     OUTCOME_CURSOR(0x41, "cursor"),
     /** A cursor that names several timelines. */
     FORKED_OUTCOME_CURSOR(0x42, "cursor"),
+    /** A cursor that also has the marks of recent epochs. */
+    EPOCH_OUTCOME_CURSOR(0x43, "cursor"),
     HISTORY_MARK(0x51, "mark");
 
     private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();

@@ -17,7 +17,23 @@ public final class Timelines {
     /** Exceeds the commands that an owner can have uncommitted: 32,768 writes, and 16 MiB of deltas. */
     private static final long OFFSETS_PER_EPOCH = 1L << 20;
 
+    /** Exceeds the offsets that a rollback of two disks can lose: 1,024 elections, or over an hour at 250,000 per second. */
+    public static final long MIN_RESTART_GAP = 1L << 30;
+
+    /** Skips end at this offset within a timeline, which leaves 2^41 offsets for commands and elections. */
+    private static final long MAX_SKIP_TARGET = MAX_START_OFFSET + MAX_START_OFFSET / 2;
+
     private Timelines() {}
+
+    /** Returns whether a restart or accepted data loss, and not an election alone, explains a gap between two offsets. */
+    public static boolean isRestartGap(long lastOffset, long nextOffset) {
+        return nextOffset - lastOffset >= MIN_RESTART_GAP;
+    }
+
+    /** Returns whether the timeline of {@code offset} has room to continue at {@code targetOffset}. */
+    public static boolean canSkip(long offset, long targetOffset) {
+        return targetOffset - getBaseOffset(offset) <= MAX_SKIP_TARGET;
+    }
 
     /** Returns the lowest offset that the timeline of {@code offset} can have; 0 before any accepted data loss. */
     public static long getBaseOffset(long offset) {

@@ -40,7 +40,11 @@ final class Scenario implements AutoCloseable {
     }
 
     Scenario(ClusterSettings settings, Consumer<SimulatedCluster> preparation) {
-        simulation = new Simulation(settings, new SplittableRandom(1));
+        this(settings, 1, preparation);
+    }
+
+    Scenario(ClusterSettings settings, long seed, Consumer<SimulatedCluster> preparation) {
+        simulation = new Simulation(settings, new SplittableRandom(seed));
         cluster = simulation.cluster;
         network = cluster.getNetwork();
         preparation.accept(cluster);

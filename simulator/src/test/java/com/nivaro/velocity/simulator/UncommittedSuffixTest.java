@@ -2,21 +2,17 @@ package com.nivaro.velocity.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Position;
-import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.simulator.cluster.ClusterSettings;
 import com.nivaro.velocity.simulator.cluster.SimulatedNode;
 import com.nivaro.velocity.simulator.history.Operation.AcceptDataLoss;
 import com.nivaro.velocity.simulator.history.Operation.Append;
 import com.nivaro.velocity.simulator.history.Operation.Bounds;
 import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
-import com.nivaro.velocity.simulator.history.Operation.ReadFeed;
 import com.nivaro.velocity.simulator.history.Operation.Refund;
 import com.nivaro.velocity.simulator.history.Response;
 import com.nivaro.velocity.simulator.history.Response.Aggregates;
-import com.nivaro.velocity.simulator.history.Response.FeedPage;
 import com.nivaro.velocity.simulator.history.Response.Outcome;
 import com.nivaro.velocity.simulator.history.Response.Refusal;
 import java.util.List;
@@ -26,7 +22,8 @@ import org.junit.jupiter.api.Test;
 
 /** A node is cut off, the other two acknowledge a write and lose their disks, and the operator accepts the loss. */
 class UncommittedSuffixTest {
-    private final Scenario scenario = Scenario.startAtFeatureLevel(FeatureRange.SECOND_LEVEL);
+    private Scenario scenario = new Scenario();
+    private FeedConsumer consumer = new FeedConsumer(scenario, true);
 
     @AfterEach
     void closeSimulation() {
@@ -91,10 +88,26 @@ class UncommittedSuffixTest {
     }
 
     @Test
-    @ExpectedToFail(message = "the outcomes that the cursor delivers after the loss")
     void resumesACursorAtTheForkIfTheSurvivorCrashedBeforeItSteppedDown() {
         SimulatedNode survivor = scenario.cluster.findOwner(0);
         assertCursorResumesAtTheFork(survivor.getId(), () -> restartAfter(50, survivor));
+    }
+
+    @Test
+    void resumesACursorAtTheStepDownBeforeFeatureLevel3() {
+        scenario.simulation.close();
+        scenario = Scenario.startAtFeatureLevel(2);
+        consumer = new FeedConsumer(scenario, true);
+
+        assertCursorResumesAtTheFork(scenario.getOwnerId(0));
+    }
+
+    @Test
+    void resumesACursorWithoutMarksAtTheOutcomesThatDigestsHaveProven() {
+        consumer = new FeedConsumer(scenario, false);
+        SimulatedNode survivor = scenario.cluster.findOwner(0);
+
+        assertCursorResumesAtTheFork(survivor.getId(), 11_000, () -> restartAfter(50, survivor));
     }
 
     @Test
@@ -107,7 +120,6 @@ class UncommittedSuffixTest {
     }
 
     @Test
-    @ExpectedToFail(message = "the outcomes that the cursor delivers after the loss")
     void repeatsNoOutcomeThatCommittedWithoutTheSurvivorsKnowledge() {
         int survivorId = scenario.getOwnerId(0);
         List<Outcome> consumed = commitWithoutAcknowledgement(survivorId);
@@ -128,7 +140,7 @@ class UncommittedSuffixTest {
         scenario.network.healLink(survivorId, peerId);
         scenario.network.healLink(peerId, survivorId);
         scenario.runForMillis(1_000);
-        List<Outcome> consumed = readFeed(0, survivorId).outcomes();
+        List<Outcome> consumed = consumer.readToEnd(survivorId);
         assertThat(consumed).hasSize(1);
         loseOtherDisks(survivorId);
 
@@ -145,7 +157,7 @@ class UncommittedSuffixTest {
         scenario.runForMillis(50);
         scenario.network.isolateNode(ownerId);
         scenario.runForMillis(1_000);
-        List<Outcome> outcomes = readFeed(0, ownerId % 3 + 1).outcomes();
+        List<Outcome> outcomes = consumer.readToEnd(ownerId % 3 + 1);
         assertThat(outcomes).hasSize(1);
         return outcomes;
     }
@@ -161,31 +173,33 @@ class UncommittedSuffixTest {
     }
 
     private void assertCursorResumesAtTheFork(int survivorId, Runnable faultDuringIsolation) {
+        assertCursorResumesAtTheFork(survivorId, 50, faultDuringIsolation);
+    }
+
+    private void assertCursorResumesAtTheFork(int survivorId, long idleMillis, Runnable faultDuringIsolation) {
         List<Refund> refunds = createRefunds(8);
         scenario.refund(refunds.get(0));
-        scenario.runForMillis(50);
+        scenario.runForMillis(idleMillis);
         scenario.network.isolateNode(survivorId);
         refunds.subList(1, 6)
                 .forEach(refund -> scenario.simulation.clients.sendAttempt(refund, survivorId, 100, _ -> {}));
         faultDuringIsolation.run();
         scenario.runForMillis(1_000);
         refunds.subList(6, 8).forEach(scenario::refund);
-        List<Outcome> consumed = readFeed(0, survivorId % 3 + 1).outcomes();
+        List<Outcome> consumed = consumer.readToEnd(survivorId % 3 + 1);
         assertThat(consumed).hasSize(3);
         loseOtherDisks(survivorId);
 
         assertCursorDeliversTheOtherOutcomes(consumed, survivorId);
     }
 
-    /** Resumes as a client does, at the lower of its count and the count that the new timeline has inherited. */
     private void assertCursorDeliversTheOtherOutcomes(List<Outcome> consumed, int nodeId) {
-        FeedPage feed = readFeed(0, nodeId);
-        long skipCount = Math.min(consumed.size(), feed.timelines().get(1).inheritedCount());
-        assertThat(readFeed(skipCount, nodeId).outcomes())
+        assertThat(consumer.readToEnd(nodeId))
                 .as("the outcomes that the cursor delivers after the loss")
-                .isEqualTo(feed.outcomes().stream()
-                        .filter(outcome -> !consumed.contains(outcome))
-                        .toList());
+                .isEqualTo(new FeedConsumer(scenario, true)
+                        .readToEnd(nodeId).stream()
+                                .filter(outcome -> !consumed.contains(outcome))
+                                .toList());
     }
 
     private List<Refund> createRefunds(int count) {
@@ -193,12 +207,6 @@ class UncommittedSuffixTest {
                 Stream.generate(() -> scenario.createCharge(1)).limit(count).toList();
         charges.forEach(scenario::append);
         return charges.stream().map(scenario::createRefund).toList();
-    }
-
-    private FeedPage readFeed(long skipCount, int nodeId) {
-        var read = new ReadFeed(scenario.findKey(0), skipCount);
-        return (FeedPage)
-                scenario.awaitResponse(callback -> scenario.simulation.clients.execute(read, nodeId, callback));
     }
 
     private void assertLostTokenIsRefused(int survivorId) {

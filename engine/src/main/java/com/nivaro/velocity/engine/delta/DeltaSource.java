@@ -88,7 +88,9 @@ final class DeltaSource {
         }
         subscriber.takesRuns = canSendDeltas && feed.sentOffset == outbox.getNewRunsOffset();
         statement.startOffset = subscriber.takesRuns ? feed.sentOffset : 0;
-        boolean hasLostOffsets = statement.startOffset == 0 && Timelines.getBaseOffset(publishedOffset) > 0;
+        long gapEnd = replicaState.getState().getLineage().getEpochs().getFirstOffset();
+        boolean hasLostOffsets = statement.startOffset < gapEnd
+                || (statement.startOffset == 0 && Timelines.getBaseOffset(publishedOffset) > 0);
         statement.lostOffsets = hasLostOffsets ? replicaState.getState().getLostOffsets() : null;
         subscriber.itemsPrefixOffset = statement.writeHeader(subscriber.statements);
         feed.sentOffset = publishedOffset;

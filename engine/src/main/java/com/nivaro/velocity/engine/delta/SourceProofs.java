@@ -17,7 +17,7 @@ public final class SourceProofs {
     /** By source: the last round that had started when its announced offset rose. */
     private final long[] announcementRounds;
 
-    /** By source, as of its last summary. */
+    /** By source, as of its announced offset. */
     private final LostOffsets[] lostOffsets;
 
     /** The sources whose last summary showed a loss without naming its offsets, as from a node that has yet to learn of feature level 2. */
@@ -102,7 +102,9 @@ public final class SourceProofs {
     /** All notices of {@code statement} must have been recorded, and it must leave no gap. */
     void recordStatement(Statement statement) {
         int source = statement.source;
-        if (statement.startOffset == 0) {
+        // The statement of a lagging replica can lack a gap that is already known.
+        if (statement.endOffset >= announcedOffsets[source]
+                && (statement.startOffset == 0 || statement.lostOffsets != null)) {
             lostOffsets[source] = statement.lostOffsets != null
                     ? statement.lostOffsets
                     : LostOffsets.assumeAllLost(statement.endOffset);

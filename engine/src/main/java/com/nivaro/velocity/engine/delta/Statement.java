@@ -30,7 +30,7 @@ final class Statement {
     /** Unless it is {@link Instants#NEVER}: everything acknowledged before this round started is at or before the end. */
     long provenRound;
 
-    /** What the source has lost. A summary has it  if the source has accepted a loss. */
+    /** What the source has skipped, if anything. A summary has it, and so has a statement that crosses a recorded gap. */
     @Nullable
     LostOffsets lostOffsets;
 

@@ -25,7 +25,7 @@ public interface Freshness {
     /** Returns whether the state reflects the input of {@code partition} through {@code offset}. */
     boolean reflectsPosition(int partition, long offset);
 
-    /** Returns whether accepted data loss has taken {@code offset}. It is final once {@link #reflectsPosition} holds. */
+    /** Returns whether accepted data loss or a rollback of two disks has taken {@code offset}. It is final once {@link #reflectsPosition} holds. */
     boolean hasLostPosition(int partition, long offset);
 
     /** Returns the refusal of a read whose token names a lost write, or null. */
@@ -34,7 +34,7 @@ public interface Freshness {
             if (hasLostPosition(bounds.partitions()[index], bounds.offsets()[index])) {
                 return new VelocityException(
                         ErrorCode.INVALID_TOKEN,
-                        "the token names offset=%s of partition=%s, which is not known to have survived `velocity node accept-data-loss`; read without it"
+                        "the token names offset=%s of partition=%s, which was lost to `velocity node accept-data-loss` or to a rollback of two disks; read without it"
                                 .formatted(bounds.offsets()[index], bounds.partitions()[index]));
             }
         }

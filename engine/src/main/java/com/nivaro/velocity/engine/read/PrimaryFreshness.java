@@ -32,6 +32,6 @@ public record PrimaryFreshness(int ownPartition, RaftReplica raft, PartitionStat
 
     @Override
     public boolean hasLostPosition(int partition, long offset) {
-        return partition == ownPartition && state.getLostOffsets().contains(offset);
+        return partition == ownPartition && state.hasLostOffset(offset);
     }
 }

@@ -35,6 +35,8 @@ public record SecondaryFreshness(int ownPartition, PartitionState state, SourceP
 
     @Override
     public boolean hasLostPosition(int partition, long offset) {
-        return (partition == ownPartition ? state.getLostOffsets() : proofs.getLostOffsets(partition)).contains(offset);
+        return partition == ownPartition
+                ? state.hasLostOffset(offset)
+                : proofs.getLostOffsets(partition).contains(offset);
     }
 }

@@ -8,11 +8,14 @@ import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.aggregate.EvaluationRules;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.SizePrefix;
+import com.nivaro.velocity.processor.state.PartitionLineage;
 import com.nivaro.velocity.processor.state.RetentionHorizon;
 import com.nivaro.velocity.processor.state.TimeSteps;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.LittleEndian;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.upgrade.Feature;
+import com.nivaro.velocity.protocol.upgrade.FeatureGate;
 import com.nivaro.velocity.raft.RaftReplica;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -37,6 +40,7 @@ public final class EntryProposer implements CommandLog {
 
     private final RaftReplica raft;
     private final ClusterClock clock;
+    private final FeatureGate featureGate;
     private final PartitionState state;
     private final HorizonLag horizonLag;
     private final ByteWriter openEntry = new ByteWriter();
@@ -56,6 +60,7 @@ public final class EntryProposer implements CommandLog {
     EntryProposer(ShardContext context, RaftReplica raft, PartitionState state, HorizonLag horizonLag, long nowNanos) {
         this.raft = raft;
         clock = context.clock();
+        featureGate = context.host().getFeatureGate();
         this.horizonLag = horizonLag;
         this.state = state;
         logTime = state.getLogTime();
@@ -77,6 +82,11 @@ public final class EntryProposer implements CommandLog {
         return (state.hasRetention() && !horizon.hasLag())
                 || horizonLag.computeLagMillis(horizon, state.getLogTime()) != horizon.getLagMillis()
                 || clock.refutes(horizon.getTime(0));
+    }
+
+    /** Returns whether a new entry is applied with the partition's epochs recorded. A node can learn of the level late. */
+    boolean recordsEpochs() {
+        return state.getLineage().getEpochs().isRecording() || featureGate.isActive(Feature.EPOCH_HISTORY);
     }
 
     /** Proposes the step of {@link #isSteppingTime} once every earlier entry has been applied. */
@@ -151,7 +161,7 @@ public final class EntryProposer implements CommandLog {
     }
 
     byte @Nullable [] createStepDownEntry() {
-        if (proposedEntries.isEmpty()) {
+        if (proposedEntries.isEmpty() || state.getLineage().getEpochs().isRecording()) {
             return null;
         }
         ByteWriter entry = new ByteWriter();
@@ -202,8 +212,13 @@ public final class EntryProposer implements CommandLog {
 
     /** An entry gets its time with its first command, so every command is checked at the time at which it is applied. */
     private void stampEntry() {
-        if (openEntry.getSize() == HEADER_BYTES && !state.hasActiveRules()) {
-            EvaluationRules.writeActivation(openEntry);
+        if (openEntry.getSize() == HEADER_BYTES) {
+            if (!state.hasActiveRules()) {
+                EvaluationRules.writeActivation(openEntry);
+            }
+            if (!state.getLineage().getEpochs().isRecording() && recordsEpochs()) {
+                PartitionLineage.writeRecordingCommand(openEntry);
+            }
         }
         if (openCommandCount == 0) {
             isOpenTimeUncertain = clock.isDisputed();

@@ -65,6 +65,7 @@ public final class Owner {
             PartitionStorage storage,
             Checkpointer checkpointer,
             HorizonLag horizonLag,
+            boolean followsRestart,
             long nowNanos) {
         host = context.host();
         clock = context.clock();
@@ -93,6 +94,10 @@ public final class Owner {
                     entry -> PartitionLineage.writeForkCommand(
                             CommandType.START_TIMELINE, timelineId, state.getOffset(), entry),
                     nowNanos);
+        } else if (followsRestart && proposer.recordsEpochs()) {
+            // The random part separates the histories of two rollbacks to the same snapshots.
+            long offsetCount = context.random().nextLong(Timelines.MIN_RESTART_GAP, 2 * Timelines.MIN_RESTART_GAP);
+            proposer.addInternalCommand(entry -> PartitionLineage.writeSkipCommand(offsetCount, entry), nowNanos);
         } else if (state.endsWithStepDown()) {
             // An ordinary election has committed those entries, so a later data loss must not move cursors before them.
             addEmptyCommand(nowNanos);
@@ -151,6 +156,7 @@ public final class Owner {
                 && (state.getOffset() > digestOffset
                         || host.getResourceShortage() != null
                         || state.hasRetention()
+                        || state.hasUnprovenOutcomes()
                         || (state.getLogTime() > 0 && clock.getTimeMillis() - proposer.getLogTime() > MAX_IDLE_MILLIS)
                         || state.getSchema().isPending())) {
             proposer.addInternalCommand(state::writeDigestCommand, nowNanos);

@@ -27,6 +27,21 @@ public interface CommandHandler {
         };
     }
 
+    /** Returns the handler of a command that precedes the others of its entry, has no answer and is no step of a group. */
+    static CommandHandler fromActivation(Runnable effect) {
+        return new CommandHandler() {
+            @Override
+            public void scheduleCommand(ByteReader body, StepGroup group) {
+                applyCommand(body, null);
+            }
+
+            @Override
+            public void applyCommand(ByteReader body, @Nullable AnswerSink sink) {
+                effect.run();
+            }
+        };
+    }
+
     /** Returns a handler that has its whole effect in the first pass, and whose answer is empty. */
     static CommandHandler fromFirstPass(BiConsumer<ByteReader, StepGroup> effect) {
         return new CommandHandler() {

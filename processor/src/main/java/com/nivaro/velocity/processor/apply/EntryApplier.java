@@ -6,6 +6,7 @@ import com.nivaro.velocity.processor.aggregate.WindowOperation;
 import com.nivaro.velocity.processor.delta.DeltaRun;
 import com.nivaro.velocity.processor.delta.Inbox;
 import com.nivaro.velocity.processor.format.CommandType;
+import com.nivaro.velocity.processor.state.ApplyProgress;
 import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.processor.window.WindowStore;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -127,7 +128,7 @@ public final class EntryApplier {
             }
             index++;
             if (type.takesOffset()) {
-                components.progress().advancePosition(epoch, windows.getRules().isActive());
+                advancePosition();
             }
             if (type == CommandType.APPEND) {
                 components.digest().startHashing();
@@ -141,6 +142,18 @@ public final class EntryApplier {
             }
         }
         stepCount = 0;
+    }
+
+    private void advancePosition() {
+        ApplyProgress progress = components.progress();
+        long lastEpoch = progress.getEpoch();
+        long lastOffset = progress.getOffset();
+        progress.advancePosition(epoch, windows.getRules().isActive());
+        if (epoch != lastEpoch) {
+            components
+                    .lineage()
+                    .recordElection(lastOffset, progress.getOffset(), progress.getPreviousLogTime(), components.feed());
+        }
     }
 
     /** Applies and records the adjacent inputs from step {@code firstIndex}, and returns the index of the next step. */

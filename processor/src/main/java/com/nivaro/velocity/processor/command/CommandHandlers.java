@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.command;
 
+import static com.nivaro.velocity.processor.apply.CommandHandler.fromActivation;
 import static com.nivaro.velocity.processor.apply.CommandHandler.fromEffect;
 import static com.nivaro.velocity.processor.apply.CommandHandler.fromFirstPass;
 
@@ -69,7 +70,7 @@ public final class CommandHandlers {
             case TRIM -> fromEffect(components.outbox()::applyTrimCommand);
 
             case DIGEST -> new DigestHandler(components);
-            case ACTIVATE_RULES -> new RuleActivationHandler(components);
+            case ACTIVATE_RULES -> fromActivation(this::activateRules);
             case SCHEMA -> new SchemaHandler(schemas, streams);
             case BACKFILL -> fromEffect(schemas::applyBackfill);
 
@@ -84,6 +85,8 @@ public final class CommandHandlers {
             case FORK_CLUSTER -> fromEffect(timelines::applyClusterFork);
             case START_TIMELINE -> fromEffect(timelines::applyTimelineStart);
             case STEP_DOWN -> fromEffect(timelines::applyStepDown);
+            case RECORD_EPOCHS -> fromActivation(() -> components.lineage().startRecording(components.feed()));
+            case SKIP_OFFSETS -> fromEffect(timelines::applySkip);
             case MARK_HISTORY -> timelines::applyHistoryMark;
 
             case V010_APPEND -> v010::applyAppend;
@@ -92,5 +95,10 @@ public final class CommandHandlers {
             case V010_DELIVER -> fromFirstPass(v010::scheduleDelivery);
             case V010_DIGEST -> fromEffect(_ -> {});
         };
+    }
+
+    private void activateRules() {
+        components.windows().getRules().activateRules(progress.getOffset(), progress.getPreviousLogTime());
+        components.outbox().enableChecksums();
     }
 }

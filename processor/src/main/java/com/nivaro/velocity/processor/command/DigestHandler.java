@@ -17,6 +17,7 @@ record DigestHandler(PartitionComponents components) implements CommandHandler {
         long ownerOffset =
                 components.digest().applyCommand(body, components.progress().getOffset());
         components.stateUpdates().evictUpdates(ownerOffset);
+        components.lineage().recordDigest(components.progress().getOffset(), ownerOffset, components.feed());
         AnswerSink.writeEmptyAnswer(sink);
     }
 }

@@ -23,6 +23,11 @@ record TimelineHandlers(PartitionComponents components) {
         components.outbox().announceTimeline(progress.getOffset());
     }
 
+    void applySkip(ByteReader body) {
+        ApplyProgress progress = components.progress();
+        components.lineage().trySkip(progress, progress.getOffset() + body.readCounter(), components.feed());
+    }
+
     void applyStepDown(ByteReader body) {
         components.lineage().applyStepDown(body, components.progress().getOffset());
     }
@@ -31,6 +36,12 @@ record TimelineHandlers(PartitionComponents components) {
         AnswerSink.writeAnswer(sink, answer -> {
             components.progress().writePosition(answer);
             components.lineage().writeOffsets(answer);
+            if (components.lineage().getEpochs().isRecording()) {
+                components
+                        .lineage()
+                        .getLostOffsets(components.progress().getOffset())
+                        .write(answer);
+            }
         });
     }
 

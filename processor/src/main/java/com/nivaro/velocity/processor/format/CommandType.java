@@ -114,10 +114,16 @@ public enum CommandType {
     START_TIMELINE(46, Offset.NEXT, END_WRITES),
 
     /**
-     * From feature level 2, the last command of an owner that steps down with uncommitted entries: the list of each
+     * At feature level 2, the last command of an owner that steps down with uncommitted entries: the list of each
      * stream's {@code var} number of outcomes before them. A {@link #START_TIMELINE} that follows directly inherits those.
      */
     STEP_DOWN(48, Offset.NEXT, END_WRITES),
+
+    /** From feature level 3: starts the {@code RecentEpochs}. Like {@link #ACTIVATE_RULES}, it precedes the commands of its entry. */
+    RECORD_EPOCHS(52, Offset.NONE, null),
+
+    /** From feature level 3, the first command after a restart of a majority: the {@code var} number of offsets to skip. */
+    SKIP_OFFSETS(53, Offset.NEXT, null),
 
     /** Marks the aggregates of all secondary keys as incomplete until their windows have passed. The body is empty. */
     MARK_INEXACT(47, Offset.NEXT, END_WRITES),
@@ -163,7 +169,7 @@ public enum CommandType {
 
     /**
      * @param backupEndStep the step after which a backup omits the command. That is {@code PREPARE} for a digest, which
-     *     would reveal an omission. It is null for a command without an offset, because {@link #OMITTED} takes one.
+     *     would reveal an omission. It is null for a command that does not take exactly one offset, because {@link #OMITTED} takes one.
      */
     CommandType(int code, Offset offset, @Nullable BackupStep backupEndStep) {
         this.code = code;

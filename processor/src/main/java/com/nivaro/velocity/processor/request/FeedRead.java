@@ -1,7 +1,5 @@
 package com.nivaro.velocity.processor.request;
 
-import com.nivaro.velocity.protocol.VelocityException;
-import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.FeedRecord;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
@@ -9,6 +7,10 @@ import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.state.ApplyProgress;
 import com.nivaro.velocity.processor.state.ExpiredOutcomeRanges;
 import com.nivaro.velocity.processor.state.PartitionComponents;
+import com.nivaro.velocity.processor.state.RecentEpochs;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FeedHistory;
+import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,7 +37,13 @@ final class FeedRead implements PreparedRead {
     /** The keys of {@link #limit} outcomes, then those of the spans that contain the first, by rising level. */
     private final byte[][] keys;
 
-    FeedRead(PartitionComponents components, int partitionCount, int streamId, long skipCount, int limit, boolean reportsExpiry) {
+    FeedRead(
+            PartitionComponents components,
+            int partitionCount,
+            int streamId,
+            long skipCount,
+            int limit,
+            boolean reportsExpiry) {
         this.components = components;
         this.partitionCount = partitionCount;
         this.streamId = streamId;
@@ -84,7 +92,8 @@ final class FeedRead implements PreparedRead {
         int maxPageBytes = Math.min(MAX_PAGE_BYTES, MAX_TOTAL_PAGE_BYTES / partitionCount);
         ExpiredOutcomeRanges expiredRanges = components.feed().getExpiredRanges(streamId);
         long expiredCount = reportsExpiry
-                ? Math.max(countExpiredInSpan(stored), expiredRanges.countExpired(skipCount, getExpiredTime())) : 0;
+                ? Math.max(countExpiredInSpan(stored), expiredRanges.countExpired(skipCount, getExpiredTime()))
+                : 0;
 
         for (long index = expiredCount; index < limit && isDecided(index) && pageBytes < maxPageBytes; index++) {
             byte[] outcome = findOutcome(stored[(int) index]);
@@ -106,9 +115,19 @@ final class FeedRead implements PreparedRead {
         }
         answer.writeList(page, OutcomeRecord::writeOutcome);
         components.lineage().writeOutcomeCounts(streamId, answer);
-        if (expiredCount > 0) {
+        RecentEpochs epochs = components.lineage().getEpochs();
+        boolean listsEpochs = reportsExpiry && epochs.isRecording();
+        if (expiredCount > 0 || listsEpochs) {
             expiredCounts.forEach(answer::writeVarLong);
             answer.writeVarLong(expiredCount);
+        }
+        if (listsEpochs) {
+            answer.writeList(
+                    epochs.listEpochs(
+                            streamId,
+                            components.progress().getOffset(),
+                            components.feed().getCount(streamId)),
+                    FeedHistory.Epoch::write);
         }
     }
 

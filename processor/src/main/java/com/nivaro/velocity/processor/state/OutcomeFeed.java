@@ -69,6 +69,15 @@ public final class OutcomeFeed {
         }
     }
 
+    boolean hasCounts(List<Long> counts) {
+        for (int streamId = 0; streamId < feedByStream.size(); streamId++) {
+            if (getCount(streamId) != OutcomeCounts.getCount(counts, streamId)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     List<Long> listCounts() {
         return feedByStream.stream().map(feed -> feed.count).toList();
     }

@@ -14,13 +14,18 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
 
-/** The {@linkplain Timeline timelines} that lead to a partition's state. See {@code journal/design/lineage.md}. */
+/** The {@linkplain Timeline timelines} and recent epochs that lead to a partition's state. See {@code journal/design/lineage.md}. */
 public final class PartitionLineage {
     /** Oldest first. Exactly one has the id {@link Timeline#CURRENT_CLUSTER}. */
     private List<Fork> forks = List.of(new Fork(Timeline.CURRENT_CLUSTER, 0, List.of()));
 
     /** By the id of each timeline that a {@link CommandType#START_TIMELINE} has started. */
     private final Map<UUID, Long> firstOffsets = new HashMap<>();
+
+    private final RecentEpochs epochs = new RecentEpochs();
+
+    /** Is kept while {@link #epochs} are recorded. */
+    private final CommittedOutcomes committedOutcomes = new CommittedOutcomes();
 
     /** Of the last {@link CommandType#STEP_DOWN}. The counts are empty if there was none. */
     private long stepDownOffset;
@@ -30,7 +35,7 @@ public final class PartitionLineage {
     /** The start of a timeline. {@code outcomeCounts} lacks the streams that were added later. */
     private record Fork(UUID id, long keptOffset, List<Long> outcomeCounts) {
         long getOutcomeCount(int streamId) {
-            return streamId < outcomeCounts.size() ? outcomeCounts.get(streamId) : 0;
+            return OutcomeCounts.getCount(outcomeCounts, streamId);
         }
     }
 
@@ -41,14 +46,72 @@ public final class PartitionLineage {
 
     public static void writeStepDownCommand(OutcomeFeed feed, ByteWriter entry) {
         int prefixOffset = CommandType.STEP_DOWN.beginCommand(entry);
-        writeCounts(feed.listCounts(), entry);
+        OutcomeCounts.write(feed.listCounts(), entry);
         SizePrefix.endContent(entry, prefixOffset);
+    }
+
+    public static void writeRecordingCommand(ByteWriter entry) {
+        SizePrefix.endContent(entry, CommandType.RECORD_EPOCHS.beginCommand(entry));
+    }
+
+    public static void writeSkipCommand(long offsetCount, ByteWriter entry) {
+        int prefixOffset = CommandType.SKIP_OFFSETS.beginCommand(entry);
+        SizePrefix.endContent(entry.writeVarLong(offsetCount), prefixOffset);
+    }
+
+    public RecentEpochs getEpochs() {
+        return epochs;
+    }
+
+    /** Applies {@link CommandType#RECORD_EPOCHS}. */
+    public void startRecording(OutcomeFeed feed) {
+        if (!epochs.isRecording()) {
+            epochs.startRecording();
+            committedOutcomes.confirmAll(feed.listCounts());
+        }
+    }
+
+    /** Records that the command at {@code nextOffset} is of a later epoch than the one at {@code lastOffset}. */
+    public void recordElection(long lastOffset, long nextOffset, long lastLogTime, OutcomeFeed feed) {
+        if (epochs.isRecording()) {
+            epochs.endEpoch(lastOffset, nextOffset, lastLogTime, feed.listCounts());
+            if (!Timelines.isInEarlierTimeline(lastOffset, nextOffset)) {
+                committedOutcomes.confirmAll(feed.listCounts());
+            }
+        }
+    }
+
+    /** Records a {@link CommandType#DIGEST} at {@code offset}, which names the one at {@code ownerOffset}. */
+    public void recordDigest(long offset, long ownerOffset, OutcomeFeed feed) {
+        if (epochs.isRecording()) {
+            committedOutcomes.applyDigest(offset, ownerOffset, feed.listCounts());
+        }
+    }
+
+    /** Returns whether a further digest command would prove more outcomes to be committed. */
+    public boolean hasUnprovenOutcomes(OutcomeFeed feed) {
+        return epochs.isRecording() && !feed.hasCounts(committedOutcomes.getCounts());
+    }
+
+    /** Makes the command that {@code progress} is at continue at {@code targetOffset}, if the timeline has room. */
+    public boolean trySkip(ApplyProgress progress, long targetOffset, OutcomeFeed feed) {
+        long offset = progress.getOffset();
+        if (!Timelines.canSkip(offset, targetOffset)) {
+            return false;
+        }
+        if (offset == epochs.getFirstOffset()) {
+            epochs.moveFirstOffset(targetOffset);
+        } else {
+            epochs.endEpoch(offset - 1, targetOffset, progress.getPreviousLogTime(), feed.listCounts());
+        }
+        progress.setOffset(targetOffset);
+        return true;
     }
 
     /** Applies {@link CommandType#STEP_DOWN} at {@code offset}. */
     public void applyStepDown(ByteReader command, long offset) {
         stepDownOffset = offset;
-        committedCounts = command.readList(ByteReader::readVarLong);
+        committedCounts = OutcomeCounts.read(command);
     }
 
     public boolean hasStepDownAt(long offset) {
@@ -57,12 +120,14 @@ public final class PartitionLineage {
 
     /**
      * Applies {@link CommandType#FORK}. A lost owner may have reused the numbers of the outcomes that its predecessor had
-     * not committed, so earlier cursors resume before those.
+     * not committed, so cursors without epochs resume before those.
      */
     public void applyFork(ByteReader command, OutcomeFeed feed) {
         UUID id = Timeline.readId(command);
         long keptOffset = command.readVarLong();
-        addFork(new Fork(id, keptOffset, hasStepDownAt(keptOffset) ? committedCounts : feed.listCounts()));
+        List<Long> provenCounts = epochs.isRecording() ? committedOutcomes.getCounts() : feed.listCounts();
+        addFork(new Fork(id, keptOffset, hasStepDownAt(keptOffset) ? committedCounts : provenCounts));
+        committedOutcomes.confirmAll(feed.listCounts());
     }
 
     /**
@@ -75,11 +140,26 @@ public final class PartitionLineage {
         long firstOffset = Timelines.getBaseOffset(offset)
                 + Math.floorMod(id.getLeastSignificantBits(), Timelines.MAX_START_OFFSET);
         firstOffsets.put(id, firstOffset);
+        if (offset == epochs.getFirstOffset()) {
+            epochs.moveFirstOffset(firstOffset);
+        }
         return firstOffset;
     }
 
-    /** Returns what the partition, which is at {@code offset}, has skipped. Release 0.1.0 recorded no kept offsets. */
+    /** Returns what the partition, which is at {@code offset}, is known to have skipped. */
     public LostOffsets getLostOffsets(long offset) {
+        return new LostOffsets(Stream.concat(getAcceptedLosses(offset).ranges().stream(), epochs.streamGaps())
+                .toList());
+    }
+
+    /** Returns whether {@link #getLostOffsets} of {@code currentOffset} contains {@code offset}. */
+    public boolean hasLostOffset(long offset, long currentOffset) {
+        return epochs.findGapTime(offset).isPresent()
+                || getAcceptedLosses(currentOffset).contains(offset);
+    }
+
+    /** Release 0.1.0 recorded no kept offsets. */
+    private LostOffsets getAcceptedLosses(long offset) {
         if (Timelines.getBaseOffset(offset) == 0) {
             return LostOffsets.NONE;
         }
@@ -114,7 +194,7 @@ public final class PartitionLineage {
 
     /** Writes what {@link #applyStepDown} restores for a checkpoint at {@code offset}. */
     void writeStepDown(long offset, ByteWriter metadata) {
-        writeCounts(hasStepDownAt(offset) ? committedCounts : List.of(), metadata);
+        OutcomeCounts.write(hasStepDownAt(offset) ? committedCounts : List.of(), metadata);
     }
 
     /** Applies {@link CommandType#FORK_CLUSTER}. */
@@ -138,20 +218,28 @@ public final class PartitionLineage {
         answer.writeList(forks, (fork, out) -> new Timeline(fork.id, fork.getOutcomeCount(streamId)).write(out));
     }
 
+    void writeEpochs(ByteWriter section) {
+        if (!epochs.isRecording()) {
+            return;
+        }
+        epochs.writeCheckpoint(section);
+        committedOutcomes.writeCheckpoint(section);
+    }
+
+    void restoreEpochs(ByteReader section) {
+        epochs.restoreCheckpoint(section);
+        committedOutcomes.restoreCheckpoint(section);
+    }
+
     void writeCheckpoint(ByteWriter metadata) {
         metadata.writeList(
                 forks,
-                (fork, out) -> writeCounts(
+                (fork, out) -> OutcomeCounts.write(
                         fork.outcomeCounts, Timeline.writeId(fork.id, out).writeVarLong(fork.keptOffset)));
     }
 
     void restoreCheckpoint(ByteReader metadata) {
-        forks = metadata.readList(
-                in -> new Fork(Timeline.readId(in), in.readVarLong(), in.readList(ByteReader::readVarLong)));
-    }
-
-    private static void writeCounts(List<Long> counts, ByteWriter writer) {
-        writer.writeList(counts, (count, out) -> out.writeVarLong(count));
+        forks = metadata.readList(in -> new Fork(Timeline.readId(in), in.readVarLong(), OutcomeCounts.read(in)));
     }
 
     private void addFork(Fork fork) {

@@ -7,6 +7,9 @@ package com.nivaro.velocity.protocol.upgrade;
 public enum Feature {
     /** The cluster metadata and the metadata of checkpoints can have tagged sections. */
     TAGGED_SECTIONS(3),
+
+    /** Partitions record their recent epochs, and skip offsets after a restart, in place of logging a step-down. */
+    EPOCH_HISTORY(3),
     ;
 
     private final int level;

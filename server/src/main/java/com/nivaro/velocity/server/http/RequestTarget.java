@@ -113,7 +113,7 @@ record RequestTarget(List<String> segments, Map<String, List<String>> parameters
                 getTimeout(defaultTimeoutMillis),
                 NodeAddress.NO_NODE,
                 getBoolean("allow_partial"),
- getBoolean("skip_expired"));
+                getBoolean("skip_expired"));
         for (String token : getValues("min_position")) {
             try {
                 options = options.withMinPosition(Token.parse(token));

@@ -85,7 +85,9 @@ public final class ResultJson {
             case StateResult result -> writeFreshness(writeMember(json, "state", result.state()), result);
             case DecisionResult result -> writeDecision(json, result);
             case OutcomePage page ->
-                writeMember(json, "outcomes", page.outcomes()).writeStringProperty("cursor", page.cursor()).writeNumberProperty("expired_count", page.expiredCount());
+                writeMember(json, "outcomes", page.outcomes())
+                        .writeStringProperty("cursor", page.cursor())
+                        .writeNumberProperty("expired_count", page.expiredCount());
             case Map<?, ?> members ->
                 members.forEach((name, member) -> writeMember(json, String.valueOf(name), member));
             case Problem problem -> writeProblem(json, problem);

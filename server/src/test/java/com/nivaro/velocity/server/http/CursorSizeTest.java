@@ -3,8 +3,9 @@ package com.nivaro.velocity.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.client.VelocityClient;
-import com.nivaro.velocity.client.internal.codec.OutcomeCursor;
+import com.nivaro.velocity.protocol.FeedHistory;
 import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.OutcomeCursor;
 import com.nivaro.velocity.protocol.Timeline;
 import com.nivaro.velocity.server.InProcessCluster;
 import java.io.IOException;
@@ -71,13 +72,13 @@ class CursorSizeTest {
                 .mapToObj(index -> new Timeline(new UUID(1, index), index * 500_000L))
                 .toList();
         Map<Integer, Long> counts = new HashMap<>();
-        Map<Integer, List<Timeline>> timelinesByPartition = new HashMap<>();
+        Map<Integer, FeedHistory> historyByPartition = new HashMap<>();
         for (int partition = 0; partition < Limits.MAX_PARTITION_COUNT; partition++) {
             counts.put(partition, timelineCount * 500_000L);
-            timelinesByPartition.put(partition, timelines);
+            historyByPartition.put(partition, new FeedHistory(timelines, List.of()));
         }
         return OutcomeCursor.parse(cursor, "transactions", new UUID(0, 0))
-                .advance(counts, timelinesByPartition)
+                .advance(counts, historyByPartition)
                 .toString();
     }
 

@@ -1,11 +1,8 @@
 package com.nivaro.velocity.server.http;
 
-import com.nivaro.velocity.server.InProcessCluster;
-import tools.jackson.databind.JsonNode;
-import com.nivaro.velocity.protocol.ErrorCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static com.nivaro.velocity.server.InProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.DecisionResult;
@@ -13,6 +10,8 @@ import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.OutcomePage;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.server.InProcessCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** A cursor passes the outcomes that have expired with their events only if its consumer asks for that. */
 @Tag("extended")
@@ -72,7 +72,8 @@ class OutcomeExpiryTest {
                     JsonNode page = http.get(path + "&skip_expired=true").requireOk();
                     assertThat(page.get("outcomes")).hasSize(2);
                     long expiredCount = page.get("expired_count").asLong();
-                    OutcomePage end = client.readOutcomes(STREAM, page.get("cursor").asString(), 1, SKIP_EXPIRED);
+                    OutcomePage end =
+                            client.readOutcomes(STREAM, page.get("cursor").asString(), 1, SKIP_EXPIRED);
                     assertThat(expiredCount + end.expiredCount()).isEqualTo(1196);
                 }
                 assertThat(client.readOutcomes(STREAM, null).expiredCount()).isPositive();
@@ -80,7 +81,8 @@ class OutcomeExpiryTest {
                 OutcomePage skipped = client.readOutcomes(STREAM, earlyCursor, 0, SKIP_EXPIRED);
                 assertThat(skipped.outcomes()).isEmpty();
                 assertThat(skipped.expiredCount()).isEqualTo(596);
-                assertThat(client.readOutcomes(STREAM, skipped.cursor(), 1, ReadOptions.DEFAULTS).outcomes())
+                assertThat(client.readOutcomes(STREAM, skipped.cursor(), 1, ReadOptions.DEFAULTS)
+                                .outcomes())
                         .extracting(DecisionResult::eventId)
                         .containsExactly("kept2-0");
 

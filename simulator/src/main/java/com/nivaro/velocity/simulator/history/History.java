@@ -58,6 +58,11 @@ public final class History {
         });
     }
 
+    /** A rollback of two disks makes epochs repeat. */
+    public void forgetOwners() {
+        ownerNodeIds.clear();
+    }
+
     public void addOwner(PartitionOwner owner) {
         Integer earlier = ownerNodeIds.put(new PartitionEpoch(owner.partition(), owner.epoch()), owner.nodeId());
         Invariant.P6_ONE_OWNER_PER_EPOCH.check(

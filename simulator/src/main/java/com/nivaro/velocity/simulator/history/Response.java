@@ -1,8 +1,8 @@
 package com.nivaro.velocity.simulator.history;
 
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FeedHistory;
 import com.nivaro.velocity.protocol.Position;
-import com.nivaro.velocity.protocol.Timeline;
 import com.nivaro.velocity.protocol.frame.AggregateValues;
 import java.util.List;
 import java.util.Map;
@@ -74,7 +74,7 @@ public sealed interface Response {
     record Done() implements Response {}
 
     /** Answers a read of the feed; {@code timelines} count outcomes. */
-    record FeedPage(List<Outcome> outcomes, List<Timeline> timelines) implements Response {}
+    record FeedPage(List<Outcome> outcomes, FeedHistory history) implements Response {}
 
     /** Answers an append; {@code original} is where the event took effect. */
     record Appended(Position position, long asOf, boolean isDuplicate, Position original, AggregateList aggregates)

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.simulator.history;
 
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FeedHistory;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.LossCommand;
 import com.nivaro.velocity.protocol.PackedText;
@@ -11,6 +12,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.AggregateValues;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.RequestFlags;
 import com.nivaro.velocity.protocol.frame.RequestHeader;
 import com.nivaro.velocity.protocol.frame.Responses;
 import com.nivaro.velocity.simulator.cluster.SimulatedCluster;
@@ -123,7 +125,7 @@ public final class WireFormat {
                         .writeVarLong(STREAM)
                         .writeVarLong(read.skipCount())
                         .writeVarLong(Limits.MAX_OUTCOME_FEED_COUNT)
-                        .writeBoolean(true);
+                        .writeByte(RequestFlags.FEED_REPORTS_EXPIRY);
             case AcceptDataLoss command -> LossCommand.writeGivenUpNodeIds(writer, command.givenUpNodeIds());
             case FenceDecisions _ -> {}
         }
@@ -156,9 +158,9 @@ public final class WireFormat {
                         readHeader(partition, reader), reader.readBoolean() ? readEvent(partition, reader) : null);
             case ReadFeed _ -> {
                 readHeader(partition, reader);
+                List<Outcome> outcomes = reader.readList(in -> readOutcome(partition, in));
                 yield new FeedPage(
-                        reader.readList(in -> readOutcome(partition, in)),
-                        Timeline.readList(reader, Timeline.CURRENT_CLUSTER));
+                        outcomes, FeedHistory.read(reader, Timeline.CURRENT_CLUSTER, new long[outcomes.size() + 1]));
             }
             case AcceptDataLoss _, FenceDecisions _ -> new Done();
         };

@@ -43,7 +43,10 @@ final class FeedReader extends Request<OutcomePage> {
     CompletableFuture<OutcomePage> sendAttempt(VelocityClient client) {
         // Only refunds are audited, and their outcomes never expire.
         return client.readOutcomesAsync(
-                PaymentsSchema.STREAM, cursor, VelocityClient.MAX_OUTCOME_PAGE_SIZE, ReadOptions.DEFAULTS.withExpiredSkipped());
+                PaymentsSchema.STREAM,
+                cursor,
+                VelocityClient.MAX_OUTCOME_PAGE_SIZE,
+                ReadOptions.DEFAULTS.withExpiredSkipped());
     }
 
     @Override

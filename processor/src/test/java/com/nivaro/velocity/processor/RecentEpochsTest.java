@@ -1,0 +1,169 @@
+package com.nivaro.velocity.processor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nivaro.velocity.processor.aggregate.EvaluationRules;
+import com.nivaro.velocity.processor.request.PreparedRead;
+import com.nivaro.velocity.processor.request.PreparedWrite;
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.state.PartitionLineage;
+import com.nivaro.velocity.protocol.FeedHistory;
+import com.nivaro.velocity.protocol.OutcomeCursor;
+import com.nivaro.velocity.protocol.Timelines;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.RequestFlags;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The bounded table of epochs, as tokens and cursors see it. */
+class RecentEpochsTest {
+    private static final long NOW = 1_800_000_000_000L;
+    private static final UUID CLUSTER_ID = new UUID(1, 1);
+    private static final Schema SCHEMA = Schema.parse("""
+            streams:
+              charges:
+                fields: {card: string}
+                primary_key: card
+                decisions: {touch: {target: key}}
+            """, "s.yaml");
+
+    private final Requests requests = new Requests(SCHEMA, 0);
+    private PartitionState state = new PartitionState(SCHEMA, 0, 1, 1, null);
+    private long epoch = 1;
+    private int decisionCount;
+
+    @BeforeEach
+    void startRecording() {
+        applyEntry(EvaluationRules::writeActivation);
+        applyEntry(PartitionLineage::writeRecordingCommand);
+    }
+
+    @AfterEach
+    void closeState() {
+        state.close();
+    }
+
+    @Test
+    void refusesNoKeptOffsetAndStaysBoundedThroughManyElectionsAndRestarts() {
+        List<Long> keptOffsets = new ArrayList<>();
+        for (; epoch <= 200; epoch++) {
+            if (epoch % 3 == 0) {
+                skipOffsets();
+            }
+            keptOffsets.add(addOutcome());
+        }
+        restoreCheckpoint();
+
+        assertThat(keptOffsets).noneMatch(state::hasLostOffset).noneMatch(state.getLostOffsets()::contains);
+        assertThat(state.hasLostOffset(keptOffsets.get(190) + 1)).isTrue();
+        assertThat(state.getLostOffsets().ranges()).hasSizeLessThanOrEqualTo(32);
+    }
+
+    @Test
+    void remembersTheGapOfARestartThroughManyElections() {
+        long keptOffset = addOutcome();
+        epoch++;
+        skipOffsets();
+        for (; epoch <= 200; epoch++) {
+            addOutcome();
+        }
+
+        assertThat(state.hasLostOffset(keptOffset + 5_000_000)).isTrue();
+    }
+
+    @Test
+    void resumesACursorExactlyAfterItsEpochsHaveLeftTheTable() {
+        addOutcome();
+        epoch++;
+        addOutcome();
+        OutcomeCursor cursor = consumeOutcomes(2);
+        for (; epoch <= 200; epoch++) {
+            addOutcome();
+        }
+
+        assertThat(cursor.getConsumedCount(0, readHistory())).isEqualTo(2);
+        assertThat(consumeOutcomes(decisionCount).marksByPartition().get(0)).hasSize(FeedHistory.MAX_MARK_COUNT);
+    }
+
+    @Test
+    void resumesAtTheStartOfTheForkedEpochIfEveryMarkIsLost() {
+        addOutcome();
+        epoch++;
+        addOutcome();
+        byte[] snapshot = state.beginCheckpoint().metadataEncoder().get();
+        for (epoch++; epoch <= 12; epoch++) {
+            addOutcome();
+        }
+        OutcomeCursor cursor = consumeOutcomes(decisionCount);
+
+        restoreCheckpoint(snapshot);
+        epoch = 3;
+        skipOffsets();
+        IntStream.range(0, 20).forEach(_ -> addOutcome());
+
+        assertThat(cursor.getConsumedCount(0, readHistory())).isEqualTo(1);
+    }
+
+    @Test
+    void stopsSkippingBeforeTheOffsetsOfTheTimelineRunOut() {
+        for (; epoch <= 10_000; epoch++) {
+            skipOffsets();
+        }
+
+        assertThat(Timelines.getSequenceBase(addOutcome())).isZero();
+    }
+
+    private void skipOffsets() {
+        applyEntry(entry -> PartitionLineage.writeSkipCommand(Timelines.MIN_RESTART_GAP, entry));
+    }
+
+    private long addOutcome() {
+        byte[] body = requests.encodeDecision("touch", "k" + decisionCount++, "c", null, Map.of());
+        PreparedWrite write = state.prepareWrite(FrameType.DECIDE, new ByteReader(body));
+        applyEntry(entry -> write.writeCommand(new byte[write.getRecordKeys().length][], NOW, entry));
+        return state.getOffset();
+    }
+
+    private void applyEntry(Consumer<ByteWriter> commandWriter) {
+        ByteWriter entry = new ByteWriter().writeLong(NOW);
+        commandWriter.accept(entry);
+        state.applyEntry(epoch, entry.toByteArray(), 0, null);
+    }
+
+    private void restoreCheckpoint() {
+        restoreCheckpoint(state.beginCheckpoint().metadataEncoder().get());
+    }
+
+    private void restoreCheckpoint(byte[] metadata) {
+        state.close();
+        state = new PartitionState(SCHEMA, 0, 1, 1, metadata);
+    }
+
+    private OutcomeCursor consumeOutcomes(long count) {
+        OutcomeCursor cursor =
+                OutcomeCursor.parse(null, "charges", CLUSTER_ID).advance(Map.of(0, count), Map.of(0, readHistory()));
+        return OutcomeCursor.parse(cursor.toString(), "charges", CLUSTER_ID);
+    }
+
+    /** Reads the empty page after the last outcome. */
+    private FeedHistory readHistory() {
+        ByteWriter request = new ByteWriter()
+                .writeBytes(requests.encodeFeedRead(Integer.MAX_VALUE, 1))
+                .writeByte(RequestFlags.FEED_REPORTS_EXPIRY);
+        PreparedRead read = state.prepareRead(FrameType.READ_OUTCOME_FEED, new ByteReader(request.toByteArray()));
+        ByteWriter answer = new ByteWriter();
+        read.writeAnswer(new byte[read.getRecordKeys().length][], NOW, answer);
+        ByteReader page = new ByteReader(answer.toByteArray());
+        assertThat(page.readCount()).isZero();
+        return FeedHistory.read(page, CLUSTER_ID, new long[1]);
+    }
+}
