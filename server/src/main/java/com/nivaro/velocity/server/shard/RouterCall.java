@@ -37,7 +37,11 @@ abstract class RouterCall<T> {
     final long requestId;
     final int partition;
     final long startNanos = MonotonicClock.nanoTime();
-    final long deadlineNanos;
+
+    /** Set before {@link #submitCall}. */
+    long deadlineNanos;
+
+    private final Duration timeout;
     private final Budget budget;
     private int byteCount;
 
@@ -47,8 +51,7 @@ abstract class RouterCall<T> {
         type = header.getType();
         requestId = header.getRequestId();
         partition = header.getPartition();
-        Duration timeout = Duration.ofNanos(header.getTimeoutNanos());
-        deadlineNanos = startNanos + (type.isForwardable() ? connection.shortenTimeout(timeout) : timeout).toNanos();
+        timeout = Duration.ofNanos(header.getTimeoutNanos());
     }
 
     /** Starts the call, or throws {@link VelocityException} or {@link MalformedDataException}. It may not keep {@code body}. */
@@ -64,6 +67,9 @@ abstract class RouterCall<T> {
         byteCount = body.getRemaining() + REQUEST_OVERHEAD_BYTES;
         budget.pendingBytes += byteCount;
         try {
+            // This refuses a write whose timeout has passed in a pause.
+            deadlineNanos =
+                    startNanos + (type.isForwardable() ? connection.shortenTimeout(timeout) : timeout).toNanos();
             if (budget.pendingBytes > MAX_PENDING_BYTES) {
                 throw new VelocityException(ErrorCode.OVERLOADED, budget.overloadMessage);
             }
