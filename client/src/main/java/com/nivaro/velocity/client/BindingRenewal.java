@@ -2,12 +2,11 @@ package com.nivaro.velocity.client;
 
 import com.nivaro.velocity.client.internal.call.Call;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.VelocityException;
-import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.input.IdempotencyKeys;
+import com.nivaro.velocity.protocol.request.DecisionRequestBody;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -18,16 +17,13 @@ final class BindingRenewal {
 
     /** See {@link RequestRouter#renewBinding}. */
     static CompletableFuture<?> renewBinding(Call call, byte[] body, int keyPartition) {
-        ByteReader reader = new ByteReader(body);
-        int streamId = reader.readVarInt();
-        int decisionId = reader.readVarInt();
-        String key = PackedText.read(reader);
-        byte[] remainder = reader.readBytes(reader.getRemaining());
+        DecisionRequestBody decision = new DecisionRequestBody(body);
+        String key = decision.readIdempotencyKey();
         Function<String, CompletableFuture<Boolean>> binder = spelling -> {
-            ByteWriter bindingBody = new ByteWriter().writeVarLong(streamId).writeVarLong(decisionId);
+            DecisionRequestBody spelled = decision.withIdempotencyKey(spelling);
             int bindingPartition =
-                    call.cluster().writePartitionKey(bindingBody, DecisionCalls.IDEMPOTENCY_KEY_LABEL, spelling);
-            bindingBody.writeBytes(remainder);
+                    spelled.findBindingPartition(call.cluster().getLayout().getPartitionCount());
+            ByteWriter bindingBody = new ByteWriter().writeBytes(spelled.array());
             return call.submitWrite(FrameType.BIND, bindingPartition, bindingBody, (answer, partition, nodeId) -> true);
         };
         String unquotedKey = IdempotencyKeys.removeQuotes(key);

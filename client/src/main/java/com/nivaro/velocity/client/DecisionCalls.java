@@ -9,7 +9,6 @@ import com.nivaro.velocity.client.internal.codec.StreamCodec;
 import com.nivaro.velocity.client.internal.routing.Request;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
-import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.VelocityException;
@@ -18,14 +17,15 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.input.IdempotencyKeys;
-import java.nio.ByteBuffer;
+import com.nivaro.velocity.protocol.request.AppendBody;
+import com.nivaro.velocity.protocol.request.DecisionAnswer;
+import com.nivaro.velocity.protocol.request.DecisionRequestBody;
+import com.nivaro.velocity.protocol.request.EncodedOutcome;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -117,11 +117,11 @@ final class DecisionCalls {
             Call call, StreamCodec stream, DecisionRequest request, String idempotencyKey) {
         ClusterMetadata cluster = call.cluster();
         int decisionIndex = stream.getDecisionIndex(request.getDecision());
-        ByteWriter body = new ByteWriter().writeVarLong(stream.getId()).writeVarLong(decisionIndex);
+        ByteWriter body = DecisionRequestBody.beginBody(new ByteWriter(), stream.getId(), decisionIndex);
         int bindingPartition = cluster.writePartitionKey(body, IDEMPOTENCY_KEY_LABEL, idempotencyKey);
         int keyPartition = cluster.writePartitionKey(body, "key", stream.encodePrimaryKey(request.getKey()));
         String eventId = request.getEventId();
-        body.writeBoolean(eventId != null);
+        DecisionRequestBody.beginEventId(body, eventId != null);
         if (eventId != null) {
             FieldCodec.writeKey(body, "event_id", eventId);
         }
@@ -140,7 +140,7 @@ final class DecisionCalls {
                 decision.keyPartition,
                 decision.body,
                 (answer, partition, nodeId) -> {
-                    DecisionResult result = readOwnOutcome(cluster, stream, answer.readBoolean(), answer, partition);
+                    DecisionResult result = readDecisionAnswer(cluster, stream, answer, partition);
                     cluster.recordWrite(result.position());
                     return result;
                 });
@@ -152,7 +152,7 @@ final class DecisionCalls {
         FieldCodec parameters = stream.getParameters(decisionIndex);
         ByteWriter values = new ByteWriter();
         parameters.writeValues(values, parameters.resolveValues(guard.parameters()));
-        body.writeVarLong(decisionIndex).writeSizedBytes(values.toByteArray());
+        AppendBody.writeDecision(body, decisionIndex, values);
     }
 
     static CompletableFuture<StateResult> readState(
@@ -257,7 +257,7 @@ final class DecisionCalls {
         Request.Decoder<Optional<DecisionResult>> decoder = (answer, partition, nodeId) -> {
             ReadHeader.read(answer, partition);
             return answer.readBoolean()
-                    ? readOutcome(call.cluster(), stream, true, answer, partition)
+                    ? decodeOutcome(call.cluster(), stream, true, EncodedOutcome.read(answer, partition))
                     : Optional.empty();
         };
         IntFunction<CompletableFuture<Optional<DecisionResult>>> outcomeReader = partition ->
@@ -303,54 +303,48 @@ final class DecisionCalls {
         return options.withMaxStalenessMillis(0);
     }
 
+    static DecisionResult readDecisionAnswer(
+            ClusterMetadata cluster, StreamCodec stream, ByteReader answer, int partition) {
+        DecisionAnswer decided = DecisionAnswer.read(answer, partition);
+        return decodeOwnOutcome(cluster, stream, decided.isReplayed(), decided.outcome());
+    }
+
     static DecisionResult readOwnOutcome(
             ClusterMetadata cluster, StreamCodec stream, boolean replayed, ByteReader answer, int partition) {
-        return readOutcome(cluster, stream, replayed, answer, partition)
+        return decodeOwnOutcome(cluster, stream, replayed, EncodedOutcome.read(answer, partition));
+    }
+
+    private static DecisionResult decodeOwnOutcome(
+            ClusterMetadata cluster, StreamCodec stream, boolean replayed, EncodedOutcome outcome) {
+        return decodeOutcome(cluster, stream, replayed, outcome)
                 .orElseThrow(() -> new MalformedDataException(
                         "the outcome does not belong to stream id=%s".formatted(stream.getId())));
     }
 
     /** Returns nothing if the outcome belongs to another stream. */
-    static Optional<DecisionResult> readOutcome(
-            ClusterMetadata cluster, StreamCodec stream, boolean replayed, ByteReader answer, int partition) {
-        Position position = Position.read(answer, partition);
-        long time = answer.readVarLong();
-        ByteReader body = readLengthPrefixed(answer);
-        if (body.readVarInt() != stream.getId()) {
+    static Optional<DecisionResult> decodeOutcome(
+            ClusterMetadata cluster, StreamCodec stream, boolean replayed, EncodedOutcome outcome) {
+        DecisionRequestBody body = outcome.request();
+        if (body.streamId() != stream.getId()) {
             return Optional.empty();
         }
-        int decisionIndex = stream.readDecisionIndex(body);
-        String idempotencyKey = PackedText.read(body);
-        String key = stream.formatPrimaryKey(PackedText.read(body));
-        String eventId = body.readBoolean() ? PackedText.read(body) : null;
-        Map<String, Object> parameters = stream.getParameters(decisionIndex).readValues(body, new LinkedHashMap<>());
-        boolean approved = answer.readBoolean();
-        String reason = answer.readString();
-        ByteBuffer idBytes = ByteBuffer.wrap(answer.readBytes(2 * Long.BYTES));
-        UUID decisionId = new UUID(idBytes.getLong(), idBytes.getLong());
-        Map<String, Object> values = stream.getFields().readValues(readLengthPrefixed(answer), new LinkedHashMap<>());
-        Map<String, Object> state =
-                stream.getStateFields().readValues(readLengthPrefixed(answer), new LinkedHashMap<>());
+        int decisionIndex = stream.checkDecisionIndex(body.decisionIndex());
         return Optional.of(new DecisionResult(
-                approved,
-                reason,
-                decisionId,
+                outcome.isApproved(),
+                outcome.reason(),
+                outcome.decisionId(),
                 replayed,
-                values,
-                state,
-                position,
-                time,
+                stream.getFields().readValues(outcome.eventValues(), new LinkedHashMap<>()),
+                stream.getStateFields().readValues(outcome.state(), new LinkedHashMap<>()),
+                outcome.position(),
+                outcome.time(),
                 stream.getDecisionName(decisionIndex),
-                idempotencyKey,
-                key,
-                eventId,
-                parameters,
+                body.readIdempotencyKey(),
+                stream.formatPrimaryKey(body.readKey()),
+                body.readEventId(),
+                stream.getParameters(decisionIndex)
+                        .readValues(body.openAt(body.parametersOffset()), new LinkedHashMap<>()),
                 cluster.getClusterId()));
-    }
-
-    static ByteReader readLengthPrefixed(ByteReader reader) {
-        int length = reader.readInt();
-        return new ByteReader(reader.getArray(), reader.skipBytes(length), length);
     }
 
     private static int readPartition(Call call, ByteReader answer) {

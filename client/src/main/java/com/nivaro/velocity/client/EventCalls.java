@@ -15,6 +15,8 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.RequestFlags;
 import com.nivaro.velocity.protocol.input.PlausibleTimes;
+import com.nivaro.velocity.protocol.request.AppendAnswer;
+import com.nivaro.velocity.protocol.request.AppendBody;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,19 +44,17 @@ final class EventCalls {
         FieldCodec fields = stream.getFields();
         @Nullable FieldValue[] values = fields.resolveValues(event.getFields());
         Event.Guard guard = event.getGuard();
+        if (event.hasTime()) {
+            PlausibleTimes.requireEventTime(event.getTimeMillis());
+        }
+        long time = event.hasTime() ? event.getTimeMillis() : AppendBody.NO_TIME;
         ByteWriter body = new ByteWriter(TYPICAL_APPEND_BYTES);
-        body.writeVarLong(stream.getId())
-                .writeByte((event.hasTime() ? RequestFlags.HAS_TIME : 0)
-                        | (options.excludeCurrent() ? RequestFlags.EXCLUDE_CURRENT : 0)
-                        | (guard == null ? 0 : RequestFlags.HAS_DECISION));
+        AppendBody.beginBody(body, stream.getId(), time, options.excludeCurrent(), guard != null);
         FieldCodec.writeKey(body, "id", event.getId());
         int keyOffset = body.getSize();
         fields.writePrimaryKey(body, values);
         int keyPartition = cluster.findPartition(body, keyOffset);
-        if (event.hasTime()) {
-            PlausibleTimes.requireEventTime(event.getTimeMillis());
-            body.writeVarLong(event.getTimeMillis());
-        }
+        AppendBody.writeTime(body, time);
         if (guard != null) {
             DecisionCalls.writeGuard(body, stream, guard);
         }
@@ -62,12 +62,12 @@ final class EventCalls {
         requireSize(body, "event");
         CompletableFuture<AppendResult> appended =
                 call.submitWrite(FrameType.APPEND, keyPartition, body, (answer, partition, nodeId) -> {
-                    DecisionResult decision = guard == null
-                            ? null
-                            : DecisionCalls.readOwnOutcome(cluster, stream, answer.readBoolean(), answer, partition);
-                    Position position = Position.read(answer, partition);
-                    long asOf = answer.readVarLong();
-                    Position originalPosition = answer.readBoolean() ? Position.read(answer, partition) : null;
+                    DecisionResult decision =
+                            guard == null ? null : DecisionCalls.readDecisionAnswer(cluster, stream, answer, partition);
+                    AppendAnswer head = AppendAnswer.read(answer, partition);
+                    Position position = head.position();
+                    long asOf = head.asOf();
+                    Position originalPosition = head.originalPosition();
                     Aggregates aggregates =
                             Aggregates.readOfAppend(answer, stream.getAggregateNames(0), stream.getHasher());
                     cluster.recordWrite(position);

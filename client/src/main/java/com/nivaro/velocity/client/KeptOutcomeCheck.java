@@ -13,6 +13,8 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.input.IdempotencyKeys;
+import com.nivaro.velocity.protocol.request.DecisionRequestBody;
+import com.nivaro.velocity.protocol.request.EncodedOutcome;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -25,25 +27,12 @@ import java.util.stream.Stream;
 final class KeptOutcomeCheck {
     private KeptOutcomeCheck() {}
 
-    /** The start of a decision's body. */
-    private record DecisionIdentity(int streamId, String idempotencyKey, String primaryKey) {
-        static DecisionIdentity read(ByteReader body) {
-            int streamId = body.readVarInt();
-            body.readVarInt();
-            return new DecisionIdentity(streamId, PackedText.read(body), PackedText.read(body));
-        }
-
-        boolean hasSameTarget(DecisionIdentity other) {
-            return streamId == other.streamId && primaryKey.equals(other.primaryKey);
-        }
-    }
-
-    private record KeptOutcome(Position position, DecisionIdentity identity) {}
+    private record KeptOutcome(Position position, DecisionRequestBody identity) {}
 
     /** See {@link RequestRouter#checkKeptOutcomes}. */
     static CompletableFuture<Optional<Position>> checkDecision(Call call, byte[] body, FencingBarrier barrier) {
-        DecisionIdentity decision = DecisionIdentity.read(new ByteReader(body));
-        String key = decision.idempotencyKey;
+        DecisionRequestBody decision = new DecisionRequestBody(body);
+        String key = decision.readIdempotencyKey();
         return DecisionCalls.findBinding(call, key, ReadOptions.DEFAULTS).thenCompose(binding -> {
             if (binding.keyPartition().isPresent()) {
                 return findOwnOutcome(call, decision)
@@ -63,11 +52,11 @@ final class KeptOutcomeCheck {
      * survivor's uncommitted entry, in place of a lost binding to another target.
      */
     private static CompletableFuture<Optional<Position>> checkBoundKey(
-            Call call, DecisionIdentity decision, DecisionCalls.Binding binding, FencingBarrier barrier) {
+            Call call, DecisionRequestBody decision, DecisionCalls.Binding binding, FencingBarrier barrier) {
         if (!binding.mayFollowLoss()) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        return findOutcome(call, binding.keyPartition().orElseThrow(), decision.idempotencyKey)
+        return findOutcome(call, binding.keyPartition().orElseThrow(), decision.readIdempotencyKey())
                 .thenCompose(outcome -> outcome.isPresent()
                         ? CompletableFuture.completedFuture(
                                 outcome.filter(kept -> decision.hasSameTarget(kept.identity))
@@ -76,15 +65,15 @@ final class KeptOutcomeCheck {
                                 .thenCompose(ignored -> searchOutcomes(call, decision)));
     }
 
-    private static CompletableFuture<Optional<Position>> searchOutcomes(Call call, DecisionIdentity decision) {
-        return findOutcomesOfBothSpellings(call, decision.idempotencyKey).thenCompose(outcomes -> {
+    private static CompletableFuture<Optional<Position>> searchOutcomes(Call call, DecisionRequestBody decision) {
+        return findOutcomesOfBothSpellings(call, decision.readIdempotencyKey()).thenCompose(outcomes -> {
             Optional<Position> position = outcomes.stream()
                     .filter(outcome -> decision.hasSameTarget(outcome.identity))
                     .map(KeptOutcome::position)
                     .findFirst();
             if (position.isPresent() && isUnquotedKeyOfAnotherTarget(decision, outcomes)) {
                 // As without a loss, each spelling keeps its own target while the quoted one is bound.
-                return DecisionCalls.isBound(call, IdempotencyKeys.addQuotes(decision.idempotencyKey))
+                return DecisionCalls.isBound(call, IdempotencyKeys.addQuotes(decision.readIdempotencyKey()))
                         .thenCompose(isQuotedBound -> isQuotedBound
                                 ? CompletableFuture.failedFuture(createConflictError())
                                 : CompletableFuture.completedFuture(position));
@@ -98,12 +87,12 @@ final class KeptOutcomeCheck {
     }
 
     /** Returns whether the key of {@code decision} is unquoted, and only other targets have outcomes with that spelling. */
-    private static boolean isUnquotedKeyOfAnotherTarget(DecisionIdentity decision, List<KeptOutcome> outcomes) {
-        List<DecisionIdentity> sameSpelling = outcomes.stream()
+    private static boolean isUnquotedKeyOfAnotherTarget(DecisionRequestBody decision, List<KeptOutcome> outcomes) {
+        List<DecisionRequestBody> sameSpelling = outcomes.stream()
                 .map(KeptOutcome::identity)
-                .filter(identity -> identity.idempotencyKey.equals(decision.idempotencyKey))
+                .filter(identity -> identity.readIdempotencyKey().equals(decision.readIdempotencyKey()))
                 .toList();
-        return !IdempotencyKeys.isQuoted(decision.idempotencyKey)
+        return !IdempotencyKeys.isQuoted(decision.readIdempotencyKey())
                 && !sameSpelling.isEmpty()
                 && sameSpelling.stream().noneMatch(decision::hasSameTarget);
     }
@@ -117,15 +106,15 @@ final class KeptOutcomeCheck {
      * An earlier release may have decided each spelling for its own target. Once one binding is lost, both retries
      * can arrive with the other spelling.
      */
-    private static CompletableFuture<Optional<Position>> findOwnOutcome(Call call, DecisionIdentity decision) {
-        String key = decision.idempotencyKey;
+    private static CompletableFuture<Optional<Position>> findOwnOutcome(Call call, DecisionRequestBody decision) {
+        String key = decision.readIdempotencyKey();
         String otherKey = IdempotencyKeys.getOtherSpelling(key);
         if (!DecisionCalls.isWithinSizeLimit(otherKey)
                 || call.cluster().getSchema().streams().stream()
                         .noneMatch(SchemaDescriptor.Stream::mayHaveQuotedKeys)) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        int partition = call.cluster().getLayout().findPartition(decision.primaryKey);
+        int partition = call.cluster().getLayout().findPartition(decision.readKey());
         return DecisionCalls.findBinding(call, otherKey, ReadOptions.DEFAULTS).thenCompose(otherBinding -> {
             if (otherBinding.keyPartition().isPresent() || !otherBinding.mayFollowLoss()) {
                 return CompletableFuture.completedFuture(Optional.empty());
@@ -200,8 +189,7 @@ final class KeptOutcomeCheck {
         if (!answer.readBoolean()) {
             return Optional.empty();
         }
-        Position position = Position.read(answer, partition);
-        answer.readVarLong();
-        return Optional.of(new KeptOutcome(position, DecisionIdentity.read(DecisionCalls.readLengthPrefixed(answer))));
+        EncodedOutcome outcome = EncodedOutcome.read(answer, partition);
+        return Optional.of(new KeptOutcome(outcome.position(), outcome.request()));
     }
 }

@@ -18,6 +18,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.ReadBounds;
 import com.nivaro.velocity.protocol.frame.UnroutedRequest;
+import com.nivaro.velocity.protocol.request.BindingAnswer;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -145,10 +146,10 @@ public final class RequestRouter {
         return cluster;
     }
 
-    /** The last byte of the answer says whether the binding is new, as it also is if a lost attempt has created it. */
+    /** The binding is also new if a lost attempt has created it. */
     private static RoutedAnswer markPossiblyNew(RoutedAnswer answer, Request<?> binding) {
         if (binding.hasUnansweredAttempt()) {
-            answer.body().getArray()[answer.body().getSize() - 1] = 1;
+            BindingAnswer.markNew(answer.body());
         }
         return answer;
     }

@@ -13,6 +13,7 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.request.BindingAnswer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +49,7 @@ class DecisionTest extends FakeClusterFixture {
         CompletableFuture<DecisionResult> future = client.decideAsync(STREAM, REFUND);
         FakeRequest bind = cluster.takeRequest(FrameType.BIND, 1);
         assertThat(bind.partition()).isEqualTo(cluster.layout.findPartition("r1"));
-        bind.answer(writer -> writer.writeVarLong(1).writeVarLong(1));
+        bind.answer(writer -> BindingAnswer.write(writer, 1, 1, false));
         FakeRequest decide = cluster.takeRequest(FrameType.DECIDE, 1);
         assertThat(decide.partition()).isEqualTo(cluster.layout.findPartition("4000"));
         assertThat(decide.body()).isEqualTo(bind.body());
@@ -155,8 +156,7 @@ class DecisionTest extends FakeClusterFixture {
     @Test
     void reportsUnansweredDecisionAsOutcomeUnknown() throws Exception {
         CompletableFuture<DecisionResult> future = client.decideAsync(STREAM, REFUND);
-        cluster.takeRequest(FrameType.BIND, 1)
-                .answer(writer -> writer.writeVarLong(1).writeVarLong(1));
+        cluster.takeRequest(FrameType.BIND, 1).answer(writer -> BindingAnswer.write(writer, 1, 1, false));
         cluster.takeRequest(FrameType.DECIDE, 1);
         client.close(Duration.ZERO);
         assertFailure(future, ErrorCode.OUTCOME_UNKNOWN);

@@ -66,7 +66,7 @@ class KeptOutcomeCheckTest extends FakeClusterFixture {
         PackedText.write(body, "4000");
         long deadlineNanos = MonotonicClock.nanoTime() + TimeUnit.MINUTES.toNanos(1);
         new RequestRouter(client)
-                .checkKeptOutcomes(body.toByteArray(), barrier, 0, deadlineNanos)
+                .checkKeptOutcomes(body.writeBoolean(false).toByteArray(), barrier, 0, deadlineNanos)
                 .join();
     }
 

@@ -15,6 +15,7 @@ import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.request.BindingAnswer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -236,7 +237,7 @@ class LostQuotedBindingTest extends FakeClusterFixture {
         } else if (!List.of(getCard(key), getCard("r1")).contains(PackedText.read(body))) {
             request.refuse(ErrorCode.IDENTITY_CONFLICT);
         } else if (request.type() == FrameType.BIND) {
-            request.answer(writer -> writer.writeVarLong(1).writeVarLong(1));
+            request.answer(writer -> BindingAnswer.write(writer, 1, 1, false));
         } else {
             request.answer(writer -> writeOutcome(writer, storedKey));
         }

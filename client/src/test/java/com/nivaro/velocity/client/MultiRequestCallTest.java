@@ -3,6 +3,7 @@ package com.nivaro.velocity.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.request.BindingAnswer;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,7 +27,7 @@ final class MultiRequestCallTest extends FakeClusterFixture {
         client.decideAsync(STREAM, DecisionRequest.of("decline", "k1", "4000").withEventId("e1"))
                 .cancel(false);
         isCancelled.complete(true);
-        binding.get().answer(writer -> writer.writeVarLong(1).writeVarLong(1));
+        binding.get().answer(writer -> BindingAnswer.write(writer, 1, 1, false));
         assertThat(decision.get().type()).isEqualTo(FrameType.DECIDE);
     }
 

@@ -22,6 +22,7 @@ import com.nivaro.velocity.protocol.frame.Welcome;
 import com.nivaro.velocity.protocol.hashing.HashAlgorithm;
 import com.nivaro.velocity.protocol.hashing.HashKey;
 import com.nivaro.velocity.protocol.hashing.StreamHashing;
+import com.nivaro.velocity.protocol.request.EncodedOutcome;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +56,7 @@ public final class ResponseTarget implements FuzzTarget {
                 getDecoder(EventCalls.append(call, STREAM, event, AppendOptions.DEFAULTS, _ -> true)),
                 getDecoder(EventCalls.readAggregates(call, stream, "merchant", "m", ReadOptions.DEFAULTS)),
                 getDecoder(EventCalls.readEvent(call, STREAM, null, "c", "e", ReadOptions.DEFAULTS)),
-                answer -> DecisionCalls.readOutcome(cluster, stream, false, answer, 0),
+                answer -> DecisionCalls.decodeOutcome(cluster, stream, false, EncodedOutcome.read(answer, 0)),
                 answer -> ErrorCode.fromWireCode(answer.readByte()) + answer.readString(),
                 answer -> {
                     StatusMerger merger = new StatusMerger(cluster, cluster.getLayout());

@@ -6,6 +6,7 @@ import com.nivaro.velocity.fuzz.FuzzTarget;
 import com.nivaro.velocity.fuzz.Inputs;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
@@ -39,7 +40,7 @@ public final class UnroutedRequestTarget implements FuzzTarget {
             UnroutedRequest hashed;
             try {
                 hashed = new UnroutedRequest(type, new ByteReader(input), schema, (_, _) -> HASH);
-            } catch (MalformedDataException refusal) {
+            } catch (MalformedDataException | VelocityException refusal) {
                 assertThat(refusal.getMessage()).isNotBlank();
                 continue;
             }

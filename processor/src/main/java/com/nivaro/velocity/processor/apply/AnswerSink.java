@@ -3,6 +3,7 @@ package com.nivaro.velocity.processor.apply;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.request.DecisionAnswer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ public interface AnswerSink {
 
     /** Writes the answer of a decision from the value of its outcome record. */
     static void writeOutcomeAnswer(@Nullable AnswerSink sink, byte[] outcome, boolean isReplayed) {
-        writeAnswer(sink, answer -> OutcomeRecord.writeOutcome(outcome, answer.writeBoolean(isReplayed)));
+        writeAnswer(
+                sink, answer -> OutcomeRecord.writeOutcome(outcome, DecisionAnswer.beginAnswer(answer, isReplayed)));
     }
 }

@@ -22,6 +22,7 @@ import com.nivaro.velocity.processor.state.RecentRecords;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.request.DecisionAnswer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -161,7 +162,7 @@ public class DecisionApplier {
                     progress.getLogTime(),
                     body,
                     decisionId,
-                    answer.writeBoolean(false));
+                    DecisionAnswer.beginAnswer(answer, false));
         }
         events.aggregateEvent(payload, start, key, header, isRejected ? null : event, answer);
         if (sink != null && answer != null) {

@@ -13,6 +13,7 @@ import com.nivaro.velocity.processor.state.RecentRecords;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.request.AppendAnswer;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the new events and the duplicates of one stream, in one version of the schema. It allocates nothing per event. */
@@ -87,9 +88,8 @@ public final class EventApplier {
             primary.loadTotals(payload, key.keyOffset, key.keyLength, progress.getLogTime());
         }
         if (answer != null) {
-            progress.writePosition(answer);
-            progress.writeTotals(
-                    primary, answer.writeVarLong(progress.getLogTime()).writeBoolean(false));
+            AppendAnswer.writeNewEvent(answer, progress.getEpoch(), progress.getOffset(), progress.getLogTime());
+            progress.writeTotals(primary, answer);
         }
     }
 
@@ -98,8 +98,13 @@ public final class EventApplier {
         int keyOffset = command.getOffset();
         PackedText.skip(command);
         primary.loadTotals(command.getArray(), keyOffset, command.getOffset() - keyOffset, progress.getLogTime());
-        progress.writePosition(answer);
-        answer.writeVarLong(progress.getLogTime()).writeBoolean(true);
-        progress.writeTotals(primary, answer.writeVarLong(command.readVarLong()).writeVarLong(command.readVarLong()));
+        AppendAnswer.writeDuplicate(
+                answer,
+                progress.getEpoch(),
+                progress.getOffset(),
+                progress.getLogTime(),
+                command.readVarLong(),
+                command.readVarLong());
+        progress.writeTotals(primary, answer);
     }
 }

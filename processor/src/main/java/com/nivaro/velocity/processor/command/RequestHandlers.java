@@ -9,6 +9,8 @@ import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.request.BindingAnswer;
+import com.nivaro.velocity.protocol.request.DecisionAnswer;
 import org.jspecify.annotations.Nullable;
 
 /** The commands that answer a client's write, other than a new event. */
@@ -19,7 +21,7 @@ record RequestHandlers(PartitionComponents components, StreamAppliers streams) {
 
     void applyGuardedDuplicate(ByteReader body, @Nullable AnswerSink sink) {
         AnswerSink.writeAnswer(sink, answer -> {
-            OutcomeRecord.writeOutcome(body.readSizedBytes(), answer.writeBoolean(true));
+            OutcomeRecord.writeOutcome(body.readSizedBytes(), DecisionAnswer.beginAnswer(answer, true));
             writeDuplicateAnswer(body, answer);
         });
     }
@@ -70,7 +72,7 @@ record RequestHandlers(PartitionComponents components, StreamAppliers streams) {
     }
 
     private void writeBindingAnswer(boolean isNew, ByteWriter answer) {
-        components.progress().writePosition(answer);
-        answer.writeBoolean(isNew);
+        BindingAnswer.write(
+                answer, components.progress().getEpoch(), components.progress().getOffset(), isNew);
     }
 }

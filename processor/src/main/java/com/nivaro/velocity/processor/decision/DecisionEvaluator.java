@@ -97,7 +97,7 @@ public final class DecisionEvaluator {
     }
 
     private Verdict evaluateRequest(DecisionBody body, long eventTime, long logTime) {
-        DecisionDefinition decision = stream.decisions().get(body.decisionId());
+        DecisionDefinition decision = stream.decisions().get(body.decisionIndex());
         isEventTooLate = false;
         evaluator.setUsesStandardComparisons(rules.isActive() && !usesV010Rules);
         values.loadRequest(body, eventTime, logTime, decision.target() == DecisionTarget.APPEND && !usesV010Rules);

@@ -61,7 +61,7 @@ final class DecisionValues implements MemberValues {
     }
 
     FieldValues loadParameters(DecisionBody request) {
-        return request.loadParameters(parametersByDecision[request.decisionId()]);
+        return request.loadParameters(parametersByDecision[request.decisionIndex()]);
     }
 
     @Override
@@ -134,7 +134,7 @@ final class DecisionValues implements MemberValues {
 
     private FieldValues getFields(Member member) {
         return switch (member.variable()) {
-            case PARAMS -> parametersByDecision[getBody().decisionId()];
+            case PARAMS -> parametersByDecision[getBody().decisionIndex()];
             case STATE -> state;
             default -> event;
         };

@@ -2,13 +2,14 @@ package com.nivaro.velocity.processor.format;
 
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.request.AppendBody;
 
 /**
  * The body of a {@link CommandType#APPEND}, and a reusable view of its time and flags. The body is the event's record
  * key, {@code signed} (time × 4 + flags) and the {@code fields} as sent. That time is relative to the time of the entry.
  */
 public final class AppendCommand {
-    public static final long NO_TIME = -1;
+    public static final long NO_TIME = AppendBody.NO_TIME;
     private static final int FLAG_HAS_TIME = 1;
     private static final int FLAG_EXCLUDE_CURRENT = 2;
     private static final int FLAG_BITS = 2;

@@ -2,6 +2,7 @@ package com.nivaro.velocity.processor.format;
 
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.request.EncodedOutcome;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * {@code fields}: the parameters as sent, those that were used if the flag says that they differ, and the event's mutable
  * values and the key's state after the decision.
  */
-public record CompactOutcome(byte[] array, int decisionId, int flags, int reasonOffset) {
+public record CompactOutcome(byte[] array, int decisionIndex, int flags, int reasonOffset) {
     private static final int VERSION = 5;
     private static final int FLAG_DEFAULT_PARAMETERS = 1;
     private static final int FLAG_NAMED_ID = 2;
@@ -45,7 +46,7 @@ public record CompactOutcome(byte[] array, int decisionId, int flags, int reason
             ByteWriter writer) {
         boolean hasDefaults = parameters != null && parameters.usesDefault();
         writer.writeByte(VERSION)
-                .writeVarLong(body.decisionId())
+                .writeVarLong(body.decisionIndex())
                 .writeByte((hasDefaults ? FLAG_DEFAULT_PARAMETERS : 0) | (hasNamedId ? FLAG_NAMED_ID : 0));
         int sentLength = body.array().length - body.parametersOffset();
         writer.writeString(reason)
@@ -75,7 +76,7 @@ public record CompactOutcome(byte[] array, int decisionId, int flags, int reason
     DecisionBody createBody(byte[] eventKey) {
         ByteReader reader = openReason();
         reader.skipBytes(reader.readVarInt());
-        return DecisionBody.forAppend(eventKey, decisionId, reader.readSizedBytes());
+        return DecisionBody.forAppend(eventKey, decisionIndex, reader.readSizedBytes());
     }
 
     /** Writes the outcome of {@code body} as on the wire. */
@@ -83,22 +84,15 @@ public record CompactOutcome(byte[] array, int decisionId, int flags, int reason
             long epoch, long offset, long logTime, DecisionBody body, byte[] decisionIdBytes, ByteWriter writer) {
         ByteReader reader = openReason();
         int reasonLength = reader.readVarInt();
-        int reasonEnd = reader.skipBytes(reasonLength) + reasonLength;
-        int prefixOffset = writer.writeVarLong(epoch)
-                .writeVarLong(offset)
-                .writeVarLong(logTime)
-                .beginLengthPrefix();
+        int reasonTextOffset = reader.skipBytes(reasonLength);
+        int prefixOffset = EncodedOutcome.beginOutcome(writer, epoch, offset, logTime);
         writer.writeBytes(body.array(), 0, usesDefaultParameters() ? body.parametersOffset() : body.array().length);
         reader.skipBytes(reader.readVarInt());
         copySizedBytes(reader, writer);
-        writer.endLengthPrefix(prefixOffset);
-        writer.writeBoolean(reasonLength == 0)
-                .writeBytes(array, reasonOffset, reasonEnd - reasonOffset)
-                .writeBytes(decisionIdBytes);
+        EncodedOutcome.writeVerdict(writer, prefixOffset, array, reasonTextOffset, reasonLength, decisionIdBytes);
         for (int index = 0; index < 2; index++) {
-            prefixOffset = writer.beginLengthPrefix();
-            copySizedBytes(reader, writer);
-            writer.endLengthPrefix(prefixOffset);
+            int length = reader.readVarInt();
+            EncodedOutcome.writeFields(writer, array, reader.skipBytes(length), length);
         }
     }
 

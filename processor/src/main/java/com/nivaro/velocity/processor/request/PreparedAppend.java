@@ -15,6 +15,7 @@ import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.request.DecisionAnswer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -159,7 +160,7 @@ public record PreparedAppend(
         if (excludesCurrent) {
             prefixOffset = CommandType.REPLAY_ANSWER.beginCommand(entry);
             if (outcome != null) {
-                OutcomeRecord.writeOutcome(outcome, entry.writeBoolean(true));
+                OutcomeRecord.writeOutcome(outcome, DecisionAnswer.beginAnswer(entry, true));
             }
             FirstAnswers.writeReplay(original, stored[1], timeMillis, horizon, entry);
         } else if (outcome == null) {

@@ -35,7 +35,7 @@ record PreparedBinding(
             // The unquoted spelling is bound in another partition, so a second binding would be a second identity.
             CommandType.writeRefusal(ErrorCode.INVALID_INPUT, QUOTED_KEY_MESSAGE, entry);
         } else if (binding == null) {
-            if (availability.tryWriteRefusal(stream, body.decisionId(), timeMillis, entry)) {
+            if (availability.tryWriteRefusal(stream, body.decisionIndex(), timeMillis, entry)) {
                 return;
             }
             int prefixOffset = CommandType.BIND.beginCommand(entry);

@@ -67,7 +67,7 @@ record PreparedDecision(
     public void writeCommand(byte[] @Nullable [] stored, long timeMillis, ByteWriter entry) {
         byte[] outcome = OutcomeKeys.findOutcome(stored, body);
         if (outcome == null) {
-            if (availability.tryWriteRefusal(stream, body.decisionId(), timeMillis, entry)) {
+            if (availability.tryWriteRefusal(stream, body.decisionIndex(), timeMillis, entry)) {
                 return;
             }
             int prefixOffset = CommandType.DECIDE.beginCommand(entry);

@@ -43,14 +43,14 @@ record PreparedGuardedAppend(
         if (append.tryWriteRepetition(stored, body, timeMillis, entry)) {
             return;
         }
-        if (availability.tryWriteRefusal(append.stream(), body.decisionId(), timeMillis, entry)) {
+        if (availability.tryWriteRefusal(append.stream(), body.decisionIndex(), timeMillis, entry)) {
             return;
         }
-        String violation = append.findViolation(body.decisionId(), timeMillis);
+        String violation = append.findViolation(body.decisionIndex(), timeMillis);
         if (violation == null) {
             int prefixOffset = CommandType.GUARDED_APPEND.beginCommand(entry);
             int parametersLength = body.array().length - body.parametersOffset();
-            append.writeAppendHeader(timeMillis, entry).writeVarLong(body.decisionId());
+            append.writeAppendHeader(timeMillis, entry).writeVarLong(body.decisionIndex());
             entry.writeVarLong(parametersLength).writeBytes(body.array(), body.parametersOffset(), parametersLength);
             KeyStateUpdates.writeSnapshot(append.stream(), false, progress, stored, entry);
             SizePrefix.endContent(entry.writeBytes(append.fields()), prefixOffset);

@@ -68,7 +68,7 @@ public final class ReadRequests {
         if (refusal != null) {
             throw refusal;
         }
-        int flags = RequestValidator.readFlags(body, RequestFlags.LIST_SOURCES | RequestFlags.ALLOW_PARTIAL);
+        int flags = RequestFlags.readFlags(body, RequestFlags.LIST_SOURCES | RequestFlags.ALLOW_PARTIAL);
         boolean listsSources = (flags & RequestFlags.LIST_SOURCES) != 0 && keyIndex > 0;
         int keyOffset = validator.validateLocalKey(body, stream.keys().get(keyIndex));
         byte[] key = Arrays.copyOfRange(body.getArray(), keyOffset, body.getOffset());

@@ -2,6 +2,7 @@ package com.nivaro.velocity.processor.request;
 
 import com.nivaro.velocity.processor.definition.DecisionDefinition;
 import com.nivaro.velocity.processor.definition.DecisionTarget;
+import com.nivaro.velocity.processor.definition.FieldDefinition;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.DecisionBody;
@@ -14,7 +15,7 @@ import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
-import com.nivaro.velocity.protocol.frame.RequestFlags;
+import com.nivaro.velocity.protocol.request.AppendBody;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -35,6 +36,8 @@ public final class RequestValidator {
     private final int partitionCount;
     private final PartitionComponents components;
     private final DecisionAvailability availability;
+    private final AppendBody append = new AppendBody();
+    private final ByteReader partReader = new ByteReader();
 
     public RequestValidator(int partition, int partitionCount, PartitionComponents components) {
         this.components = components;
@@ -66,26 +69,15 @@ public final class RequestValidator {
     /** Advances past a {@code text} key or id and returns the offset at which it starts. */
     static int validateKey(ByteReader reader, String name) {
         int offset = reader.getOffset();
-        int size = PackedText.validate(reader);
+        requireKeySize(PackedText.validate(reader), name);
+        return offset;
+    }
+
+    private static void requireKeySize(int size, String name) {
         if (size < 1 || size > Limits.MAX_KEY_BYTES) {
             throw createInvalidInput(
                     "%s must have 1 to %s bytes, but has %s".formatted(name, Limits.MAX_KEY_BYTES, size));
         }
-        return offset;
-    }
-
-    /** Reads a flags byte, of which only {@code flag} may be set, and returns whether it is. */
-    static boolean readFlag(ByteReader reader, int flag) {
-        return readFlags(reader, flag) != 0;
-    }
-
-    /** Reads a flags byte, of which only {@code knownFlags} may be set. */
-    static int readFlags(ByteReader reader, int knownFlags) {
-        int flags = reader.readByte();
-        if ((flags & ~knownFlags) != 0) {
-            throw createInvalidInput("flags=%s has bits that this node does not support".formatted(flags));
-        }
-        return flags;
     }
 
     /** Like {@link #validateKey}, for a key that must belong to this partition. */
@@ -107,7 +99,10 @@ public final class RequestValidator {
     }
 
     StreamDefinition readStream(ByteReader reader) {
-        int streamId = reader.readVarInt();
+        return getStream(reader.readVarInt());
+    }
+
+    private StreamDefinition getStream(int streamId) {
         if (streamId >= streams.size()) {
             throw new VelocityException(ErrorCode.UNKNOWN_STREAM, "unknown stream id=%s".formatted(streamId));
         }
@@ -115,25 +110,26 @@ public final class RequestValidator {
     }
 
     public PreparedWrite prepareAppend(ByteReader body) {
-        StreamDefinition stream = readStream(body);
-        int flags = readFlags(body, RequestFlags.ALL_APPEND_FLAGS);
-        boolean hasTime = (flags & RequestFlags.HAS_TIME) != 0;
-        byte[] recordKey = readEventKey(body, stream);
-        long time = hasTime ? body.readVarLong() : PreparedAppend.NO_TIME;
-        if (hasTime && time < 0) {
-            throw createInvalidInput("time must be at least 0");
-        }
-        DecisionBody guard = (flags & RequestFlags.HAS_DECISION) != 0 ? readGuard(body, stream, recordKey) : null;
+        StreamDefinition stream = getStream(append.read(body).getStreamId());
+        byte[] array = body.getArray();
+        FieldDefinition keyField = stream.getPrimaryKey().field();
+        requireKeySize(append.getIdSize(), EVENT_ID);
+        FieldsValidator.requireHashIfSensitive(keyField, partReader.wrap(array, append.getKeyOffset(), 1));
+        requireKeySize(append.getKeySize(), keyField.name());
+        requireLocal(findPartition(array, append.getKeyOffset(), append.getKeyEndOffset()), keyField.name());
+        byte[] recordKey = RecordKeys.createEventKey(
+                stream.id(), array, append.getIdOffset(), append.getKeyEndOffset() - append.getIdOffset());
+        DecisionBody guard = append.hasDecision() ? validateGuard(array, stream, recordKey) : null;
         int fieldsOffset = body.getOffset();
         eventValidators.get(stream.id()).validateFields(body);
-        PreparedAppend append = new PreparedAppend(
+        PreparedAppend event = new PreparedAppend(
                 stream,
                 recordKey,
-                time,
-                Arrays.copyOfRange(body.getArray(), fieldsOffset, body.getOffset()),
-                (flags & RequestFlags.EXCLUDE_CURRENT) != 0,
+                append.getTime(),
+                Arrays.copyOfRange(array, fieldsOffset, body.getOffset()),
+                append.excludesCurrent(),
                 components.progress().getHorizon());
-        return guard == null ? append : new PreparedGuardedAppend(append, guard, components.progress(), availability);
+        return guard == null ? event : new PreparedGuardedAppend(event, guard, components.progress(), availability);
     }
 
     /** Reads an event's id and primary key, and returns its record key. */
@@ -147,67 +143,71 @@ public final class RequestValidator {
 
     public PreparedWrite prepareBinding(ByteReader reader) {
         DecisionBody body = readDecisionBody(reader);
-        requireLocal(findPartition(body.array(), body.idempotencyKeyOffset(), body.keyOffset()), IDEMPOTENCY_KEY);
-        return new PreparedBinding(streams.get(body.streamId()), body, findTargetPartition(body), availability);
+        requireLocal(body.findBindingPartition(partitionCount), IDEMPOTENCY_KEY);
+        return new PreparedBinding(
+                streams.get(body.streamId()), body, body.findKeyPartition(partitionCount), availability);
     }
 
     public PreparedWrite prepareDecision(long checkedFenceCount, ByteReader reader) {
         DecisionBody body = readDecisionBody(reader);
-        requireLocal(findTargetPartition(body), "key");
+        requireLocal(body.findKeyPartition(partitionCount), "key");
         return new PreparedDecision(
                 streams.get(body.streamId()), body, checkedFenceCount, components.progress(), availability);
     }
 
     /** Both steps of a decision validate all of it, so an invalid request binds no idempotency key. */
     private DecisionBody readDecisionBody(ByteReader reader) {
-        int bodyOffset = reader.getOffset();
-        StreamDefinition stream = readStream(reader);
-        int decisionId = readDecisionId(reader, stream);
-        DecisionDefinition decision = stream.decisions().get(decisionId);
+        DecisionBody body = DecisionBody.decode(reader.readBytes(reader.getRemaining()));
+        StreamDefinition stream = getStream(body.streamId());
+        DecisionDefinition decision = getDecision(stream, body.decisionIndex());
         if (decision.target() == DecisionTarget.APPEND) {
             throw createInvalidInput(
                     "decision %s has target: append, so an append must name it".formatted(decision.name()));
         }
-        validateKey(reader, IDEMPOTENCY_KEY);
-        FieldsValidator.requireHashIfSensitive(stream.getPrimaryKey().field(), reader);
-        validateKey(reader, "key");
-        boolean hasEvent = readFlag(reader, 1);
+        validateKey(openPart(body, body.idempotencyKeyOffset()), IDEMPOTENCY_KEY);
+        FieldsValidator.requireHashIfSensitive(stream.getPrimaryKey().field(), openPart(body, body.keyOffset()));
+        validateKey(openPart(body, body.keyOffset()), "key");
+        boolean hasEvent = body.hasEvent();
         if (hasEvent != (decision.target() == DecisionTarget.EVENT)) {
             throw createInvalidInput(
                     "event_id is %s by decision %s".formatted(hasEvent ? "not accepted" : "required", decision.name()));
         }
         if (hasEvent) {
-            validateKey(reader, "event_id");
+            validateKey(openPart(body, body.eventIdOffset()), "event_id");
         }
-        parameterValidators.get(stream.id()).get(decisionId).validateFields(reader);
-        return DecisionBody.decode(Arrays.copyOfRange(reader.getArray(), bodyOffset, reader.getOffset()));
+        parameterValidators
+                .get(stream.id())
+                .get(body.decisionIndex())
+                .validateFields(openPart(body, body.parametersOffset()));
+        return body;
     }
 
-    /** Reads the decision of an append and its parameters. */
-    private DecisionBody readGuard(ByteReader reader, StreamDefinition stream, byte[] eventKey) {
-        int decisionId = readDecisionId(reader, stream);
-        DecisionDefinition decision = stream.decisions().get(decisionId);
+    private ByteReader openPart(DecisionBody body, int offset) {
+        return partReader.wrap(body.array(), offset, body.array().length - offset);
+    }
+
+    /** Checks the decision in {@link #append}, whose offsets are in {@code array}. */
+    private DecisionBody validateGuard(byte[] array, StreamDefinition stream, byte[] eventKey) {
+        int decisionIndex = append.getDecisionIndex();
+        DecisionDefinition decision = getDecision(stream, decisionIndex);
         if (decision.target() != DecisionTarget.APPEND) {
             throw createInvalidInput(
                     "decision %s does not have target: append, so an append cannot name it".formatted(decision.name()));
         }
         components.restoreGuard().requireAcceptance();
-        byte[] parameters = reader.readSizedBytes();
-        parameterValidators.get(stream.id()).get(decisionId).validateFields(new ByteReader(parameters));
-        return DecisionBody.forAppend(eventKey, decisionId, parameters);
+        int offset = append.getParametersOffset();
+        int length = append.getParametersLength();
+        parameterValidators.get(stream.id()).get(decisionIndex).validateFields(partReader.wrap(array, offset, length));
+        return DecisionBody.forAppend(eventKey, decisionIndex, array, offset, length);
     }
 
-    private static int readDecisionId(ByteReader reader, StreamDefinition stream) {
-        int decisionId = reader.readVarInt();
-        if (decisionId >= stream.decisions().size()) {
+    private static DecisionDefinition getDecision(StreamDefinition stream, int decisionIndex) {
+        if (decisionIndex >= stream.decisions().size()) {
             throw new VelocityException(
-                    ErrorCode.UNKNOWN_DECISION, "stream %s has no decision id=%s".formatted(stream.name(), decisionId));
+                    ErrorCode.UNKNOWN_DECISION,
+                    "stream %s has no decision id=%s".formatted(stream.name(), decisionIndex));
         }
-        return decisionId;
-    }
-
-    private int findTargetPartition(DecisionBody body) {
-        return findPartition(body.array(), body.keyOffset(), body.keyOffset() + body.keyLength());
+        return stream.decisions().get(decisionIndex);
     }
 
     private int findPartition(byte[] array, int startOffset, int endOffset) {

@@ -9,6 +9,7 @@ import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.request.AppendAnswer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,9 +63,9 @@ public final class FirstAnswers {
         if (first != null && (first.offset() != original.offset() || first.isExpired(horizon.getTime(timeMillis)))) {
             first = null;
         }
-        answer.writeVarLong(original.epoch()).writeVarLong(original.offset());
-        answer.writeVarLong(first == null ? timeMillis : first.asOf()).writeBoolean(true);
-        answer.writeVarLong(original.epoch()).writeVarLong(original.offset());
+        long asOf = first == null ? timeMillis : first.asOf();
+        AppendAnswer.writeDuplicate(
+                answer, original.epoch(), original.offset(), asOf, original.epoch(), original.offset());
         answer.writeBytes(first == null ? NO_AGGREGATES : first.aggregates());
     }
 

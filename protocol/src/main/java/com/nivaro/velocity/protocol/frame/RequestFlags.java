@@ -1,5 +1,9 @@
 package com.nivaro.velocity.protocol.frame;
 
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+
 /** The bits of the flag byte in a request's body. */
 public final class RequestFlags {
     // Of APPEND.
@@ -19,4 +23,14 @@ public final class RequestFlags {
     public static final int FEED_REPORTS_EXPIRY = 2;
 
     private RequestFlags() {}
+
+    /** Reads a flag byte, and throws {@link VelocityException} if it has a bit that is not in {@code knownFlags}. */
+    public static int readFlags(ByteReader reader, int knownFlags) {
+        int flags = reader.readByte();
+        if ((flags & ~knownFlags) != 0) {
+            throw new VelocityException(
+                    ErrorCode.INVALID_INPUT, "flags=%s has bits that this node does not support".formatted(flags));
+        }
+        return flags;
+    }
 }

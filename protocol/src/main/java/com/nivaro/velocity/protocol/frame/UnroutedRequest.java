@@ -3,11 +3,13 @@ package com.nivaro.velocity.protocol.frame;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.request.AppendBody;
+import com.nivaro.velocity.protocol.request.DecisionRequestBody;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /**
  * A request whose sensitive values are not hashed yet, so that its sender cannot know the partition. It has the body of
@@ -21,7 +23,7 @@ public final class UnroutedRequest {
     public static final int LOCAL_REPLICA = ClusterLayout.METADATA_PARTITION + 2;
 
     private final ByteWriter body;
-    private final UnaryOperator<String> replacement;
+    private final ValueReplacer replacer;
     private final SchemaDescriptor.Stream stream;
     private int keyStartOffset;
     private int keyEndOffset;
@@ -35,6 +37,7 @@ public final class UnroutedRequest {
     /**
      * Copies the body in {@code input}, and replaces each sensitive value that does not have the form of a hash.
      *
+     * @throws VelocityException for an unknown flag or a negative time
      * @throws MalformedDataException if the body names anything that {@code schema} lacks, which might be sensitive
      */
     public UnroutedRequest(FrameType type, ByteReader input, SchemaDescriptor schema, ValueReplacer replacer) {
@@ -45,9 +48,12 @@ public final class UnroutedRequest {
         if (type.getKind() == FrameType.Kind.READ) {
             copyReadBounds(input);
         }
-        SchemaDescriptor.Stream requestStream = copyId(input, schema.streams(), "stream");
-        stream = requestStream;
-        replacement = value -> replacer.replaceValue(requestStream, value);
+        this.replacer = replacer;
+        int streamId = new ByteReader(input.getArray(), input.getOffset(), input.getRemaining()).readVarInt();
+        stream = getElement(schema.streams(), streamId, "stream");
+        if (type.getKind() == FrameType.Kind.READ) {
+            body.writeVarLong(input.readVarInt());
+        }
         switch (type) {
             case APPEND -> copyAppend(input);
             case BIND, DECIDE -> copyDecision(input, type == FrameType.BIND);
@@ -93,36 +99,43 @@ public final class UnroutedRequest {
     }
 
     private void copyAppend(ByteReader input) {
-        int flags = input.readByte();
-        copyText(input, body.writeByte(flags), false);
-        copyKey(input, stream.keys().get(0));
-        if ((flags & RequestFlags.HAS_TIME) != 0) {
-            body.writeVarLong(input.readVarLong());
-        }
-        if ((flags & RequestFlags.HAS_DECISION) != 0) {
-            SchemaDescriptor.Decision decision = copyId(input, stream.decisions(), "decision");
+        AppendBody append = new AppendBody().read(input);
+        byte[] array = input.getArray();
+        AppendBody.beginBody(
+                        body, append.getStreamId(), append.getTime(), append.excludesCurrent(), append.hasDecision())
+                .writeBytes(array, append.getIdOffset(), append.getKeyOffset() - append.getIdOffset());
+        copyKey(
+                new ByteReader(array, append.getKeyOffset(), append.getKeyEndOffset() - append.getKeyOffset()),
+                stream.keys().get(0));
+        AppendBody.writeTime(body, append.getTime());
+        if (append.hasDecision()) {
+            SchemaDescriptor.Decision decision = getElement(stream.decisions(), append.getDecisionIndex(), "decision");
             ByteWriter parameters = new ByteWriter();
-            copyFields(new ByteReader(input.readSizedBytes()), parameters, decision.parameters());
-            body.writeSizedBytes(parameters.toByteArray());
+            copyFields(
+                    new ByteReader(array, append.getParametersOffset(), append.getParametersLength()),
+                    parameters,
+                    decision.parameters());
+            AppendBody.writeDecision(body, append.getDecisionIndex(), parameters);
         }
         copyFields(input, body, stream.fields());
     }
 
     private void copyDecision(ByteReader input, boolean routesByIdempotencyKey) {
-        SchemaDescriptor.Decision decision = copyId(input, stream.decisions(), "decision");
+        DecisionRequestBody request = new DecisionRequestBody(input.readBytes(input.getRemaining()));
+        SchemaDescriptor.Decision decision = getElement(stream.decisions(), request.decisionIndex(), "decision");
+        DecisionRequestBody.beginBody(body, request.streamId(), request.decisionIndex());
         int idempotencyKeyOffset = body.getSize();
-        copyText(input, body, false);
-        copyKey(input, stream.keys().get(0));
+        copyText(request.openAt(request.idempotencyKeyOffset()), body, false);
+        copyKey(request.openAt(request.keyOffset()), stream.keys().get(0));
         if (routesByIdempotencyKey) {
             keyEndOffset = keyStartOffset;
             keyStartOffset = idempotencyKeyOffset;
         }
-        boolean hasEvent = input.readBoolean();
-        body.writeBoolean(hasEvent);
-        if (hasEvent) {
-            copyText(input, body, false);
+        DecisionRequestBody.beginEventId(body, request.hasEvent());
+        if (request.hasEvent()) {
+            copyText(request.openAt(request.eventIdOffset()), body, false);
         }
-        copyFields(input, body, decision.parameters());
+        copyFields(request.openAt(request.parametersOffset()), body, decision.parameters());
     }
 
     private void copyKey(ByteReader input, SchemaDescriptor.Key key) {
@@ -153,7 +166,7 @@ public final class UnroutedRequest {
         int length = input.getOffset() - startOffset;
         if (isReplaced) {
             String value = PackedText.read(new ByteReader(input.getArray(), startOffset, length));
-            PackedText.write(output, replacement.apply(value));
+            PackedText.write(output, replacer.replaceValue(stream, value));
         } else {
             output.writeBytes(input.getArray(), startOffset, length);
         }

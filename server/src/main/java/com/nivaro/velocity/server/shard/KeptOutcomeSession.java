@@ -7,6 +7,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Responses;
+import com.nivaro.velocity.protocol.request.BindingAnswer;
 import java.util.Set;
 
 /**
@@ -45,9 +46,7 @@ record KeptOutcomeSession(ClientConnection connection, Position keptPosition) im
             Responses.writeAnswer(
                     connection.beginResponse(),
                     requestId,
-                    answer -> answer.writeVarLong(keptPosition.epoch())
-                            .writeVarLong(keptPosition.offset())
-                            .writeBoolean(false));
+                    answer -> BindingAnswer.write(answer, keptPosition.epoch(), keptPosition.offset(), false));
         } else {
             connection.beginResponse().writeBytes(bytes);
         }

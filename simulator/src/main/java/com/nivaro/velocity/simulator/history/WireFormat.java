@@ -15,6 +15,12 @@ import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.RequestFlags;
 import com.nivaro.velocity.protocol.frame.RequestHeader;
 import com.nivaro.velocity.protocol.frame.Responses;
+import com.nivaro.velocity.protocol.request.AppendAnswer;
+import com.nivaro.velocity.protocol.request.AppendBody;
+import com.nivaro.velocity.protocol.request.BindingAnswer;
+import com.nivaro.velocity.protocol.request.DecisionAnswer;
+import com.nivaro.velocity.protocol.request.DecisionRequestBody;
+import com.nivaro.velocity.protocol.request.EncodedOutcome;
 import com.nivaro.velocity.simulator.cluster.SimulatedCluster;
 import com.nivaro.velocity.simulator.history.Operation.AcceptDataLoss;
 import com.nivaro.velocity.simulator.history.Operation.Append;
@@ -42,7 +48,6 @@ import com.nivaro.velocity.simulator.history.Response.Stored;
 import com.nivaro.velocity.simulator.history.Response.StoredEvent;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -58,14 +63,12 @@ public final class WireFormat {
     private static final int EXPIRING_STREAM = 2;
     private static final int DECISION = 0;
     private static final int DROPPED_DECISION = 1;
-    private static final int FLAG_HAS_TIME = 1;
-    private static final int FLAG_EXCLUDE_CURRENT = 2;
+
     private static final int FLAG_ALLOW_PARTIAL = 2;
     private static final int MERCHANT_FIELD = findField("merchant");
     private static final int AMOUNT_FIELD = findField("amount");
     private static final int REFUNDED_FIELD = findField("refunded");
     private static final int TOTAL_COUNT = 4;
-    private static final int DECISION_ID_BYTES = 16;
 
     /** Identities start with this and end with a dot, so that they can be found in log entries without decoding. */
     private static final String IDENTITY_PREFIX = "~id~";
@@ -100,13 +103,13 @@ public final class WireFormat {
         ByteWriter writer = new ByteWriter();
         int prefixOffset = RequestHeader.beginRequest(writer, type, requestId, partition, timeoutMillis);
         switch (operation) {
-            case Append append -> writeAppend(append, 0, writer);
-            case ExcludingAppend(Append append) -> writeAppend(append, FLAG_EXCLUDE_CURRENT, writer);
+            case Append append -> writeAppend(append, false, writer);
+            case ExcludingAppend(Append append) -> writeAppend(append, true, writer);
             case ExpiringAppend append -> {
-                writer.writeVarLong(EXPIRING_STREAM).writeByte(FLAG_HAS_TIME);
+                AppendBody.beginBody(writer, EXPIRING_STREAM, append.time(), false, false);
                 PackedText.write(writer, formatIdentity(append.id()));
                 PackedText.write(writer, append.card());
-                writer.writeVarLong(append.time());
+                AppendBody.writeTime(writer, append.time());
             }
             case Bind bind -> writeRefund(bind.refund(), writer);
             case Refund refund -> writeRefund(refund, writer);
@@ -145,8 +148,14 @@ public final class WireFormat {
                 Appended answer = readAppended(partition, reader);
                 yield new Stored(answer.position(), answer.isDuplicate());
             }
-            case Bind _ -> new Bound(Position.read(reader, partition), reader.readBoolean());
-            case Refund _ -> new Decided(reader.readBoolean(), readOutcome(partition, reader));
+            case Bind _ -> {
+                BindingAnswer answer = BindingAnswer.read(reader, partition);
+                yield new Bound(answer.position(), answer.isNew());
+            }
+            case Refund _ -> {
+                DecisionAnswer answer = DecisionAnswer.read(reader, partition);
+                yield new Decided(answer.isReplayed(), convertOutcome(answer.outcome()));
+            }
             case ReadAggregates read ->
                 new Aggregates(
                         readHeader(partition, reader),
@@ -158,7 +167,7 @@ public final class WireFormat {
                         readHeader(partition, reader), reader.readBoolean() ? readEvent(partition, reader) : null);
             case ReadFeed _ -> {
                 readHeader(partition, reader);
-                List<Outcome> outcomes = reader.readList(in -> readOutcome(partition, in));
+                List<Outcome> outcomes = reader.readList(in -> convertOutcome(EncodedOutcome.read(in, partition)));
                 yield new FeedPage(
                         outcomes, FeedHistory.read(reader, Timeline.CURRENT_CLUSTER, new long[outcomes.size() + 1]));
             }
@@ -168,25 +177,22 @@ public final class WireFormat {
         return response;
     }
 
-    private static void writeAppend(Append append, int flags, ByteWriter writer) {
-        boolean hasTime = append.time() != Append.NO_TIME;
+    private static void writeAppend(Append append, boolean excludesCurrent, ByteWriter writer) {
+        long time = append.time() == Append.NO_TIME ? AppendBody.NO_TIME : append.time();
         PackedText.write(
-                writer.writeVarLong(STREAM).writeByte(flags | (hasTime ? FLAG_HAS_TIME : 0)),
-                formatIdentity(append.id()));
+                AppendBody.beginBody(writer, STREAM, time, excludesCurrent, false), formatIdentity(append.id()));
         PackedText.write(writer, append.card());
-        if (hasTime) {
-            writer.writeVarLong(append.time());
-        }
+        AppendBody.writeTime(writer, time);
         PackedText.write(writer.writeVarLong(2L * MERCHANT_FIELD + 1), append.merchant());
         writer.writeVarLong(2L * AMOUNT_FIELD).writeSignedVarLong(append.amount());
     }
 
     private static void writeRefund(Refund refund, ByteWriter writer) {
         PackedText.write(
-                writer.writeVarLong(STREAM).writeVarLong(refund.isDropped() ? DROPPED_DECISION : DECISION),
+                DecisionRequestBody.beginBody(writer, STREAM, refund.isDropped() ? DROPPED_DECISION : DECISION),
                 formatIdentity(refund.idempotencyKey()));
         PackedText.write(writer, refund.card());
-        PackedText.write(writer.writeBoolean(true), formatIdentity(refund.eventId()));
+        PackedText.write(DecisionRequestBody.beginEventId(writer, true), formatIdentity(refund.eventId()));
         writer.writeVarLong(0).writeSignedVarLong(refund.amount());
     }
 
@@ -199,24 +205,24 @@ public final class WireFormat {
     }
 
     private static Appended readAppended(int partition, ByteReader reader) {
-        Position position = Position.read(reader, partition);
-        long asOf = reader.readVarLong();
-        boolean isDuplicate = reader.readBoolean();
-        Position original = isDuplicate ? Position.read(reader, partition) : position;
-        return new Appended(position, asOf, isDuplicate, original, readValues(reader));
+        AppendAnswer answer = AppendAnswer.read(reader, partition);
+        Position original = answer.originalPosition();
+        return new Appended(
+                answer.position(),
+                answer.asOf(),
+                original != null,
+                original == null ? answer.position() : original,
+                readValues(reader));
     }
 
-    private static Outcome readOutcome(int partition, ByteReader reader) {
-        Position position = Position.read(reader, partition);
-        long time = reader.readVarLong();
-        reader.skipBytes(reader.readInt());
-        boolean isApproved = reader.readBoolean();
-        String reason = reader.readString();
-        String decisionId = HexFormat.of().formatHex(reader.readBytes(DECISION_ID_BYTES));
-        Map<Integer, Object> fields = readFields(new ByteReader(reader.readBytes(reader.readInt())));
-        reader.skipBytes(reader.readInt());
+    private static Outcome convertOutcome(EncodedOutcome outcome) {
         return new Outcome(
-                position, time, isApproved, reason, decisionId, (Long) fields.getOrDefault(REFUNDED_FIELD, 0L));
+                outcome.position(),
+                outcome.time(),
+                outcome.isApproved(),
+                outcome.reason(),
+                outcome.decisionId().toString().replace("-", ""),
+                (Long) readFields(outcome.eventValues()).getOrDefault(REFUNDED_FIELD, 0L));
     }
 
     private static ReadHeader readHeader(int partition, ByteReader reader) {

@@ -20,6 +20,10 @@ import com.nivaro.velocity.protocol.frame.Welcome;
 import com.nivaro.velocity.protocol.hashing.HashAlgorithm;
 import com.nivaro.velocity.protocol.hashing.HashKey;
 import com.nivaro.velocity.protocol.hashing.StreamHashing;
+import com.nivaro.velocity.protocol.request.AppendAnswer;
+import com.nivaro.velocity.protocol.request.BindingAnswer;
+import com.nivaro.velocity.protocol.request.DecisionAnswer;
+import com.nivaro.velocity.protocol.request.EncodedOutcome;
 import com.nivaro.velocity.testkit.workload.PaymentsSchema;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -148,10 +152,9 @@ final class StubCluster {
         int prefixOffset = Responses.beginAnswer(output, requestId);
         switch (type) {
             case PING -> {}
-            case APPEND ->
-                writeAggregates(writePosition().writeVarLong(nowMillis).writeBoolean(false));
+            case APPEND -> writeAggregates(AppendAnswer.writeNewEvent(output, 1, ++offset, nowMillis));
             case READ_AGGREGATES -> answerRead(frame, nowMillis);
-            case BIND -> writePosition().writeBoolean(true);
+            case BIND -> BindingAnswer.write(output, 1, ++offset, true);
             case DECIDE -> answerDecision(frame, nowMillis);
             default -> {
                 output.truncate(prefixOffset);
@@ -180,15 +183,14 @@ final class StubCluster {
     }
 
     private void answerDecision(ByteReader frame, long nowMillis) {
-        output.writeBoolean(false);
-        writePosition().writeVarLong(nowMillis).writeInt(frame.getRemaining());
+        int prefixOffset =
+                EncodedOutcome.beginOutcome(DecisionAnswer.beginAnswer(output, false), 1, ++offset, nowMillis);
         output.writeBytes(frame.getArray(), frame.getOffset(), frame.getRemaining());
-        output.writeBoolean(true)
-                .writeString("")
-                .writeLong(offset)
-                .writeLong(offset)
-                .writeInt(0)
-                .writeInt(0);
+        byte[] decisionId =
+                new ByteWriter(16).writeLong(offset).writeLong(offset).toByteArray();
+        EncodedOutcome.writeVerdict(output, prefixOffset, decisionId, 0, 0, decisionId);
+        EncodedOutcome.writeFields(output, decisionId, 0, 0);
+        EncodedOutcome.writeFields(output, decisionId, 0, 0);
     }
 
     private ByteWriter writePosition() {

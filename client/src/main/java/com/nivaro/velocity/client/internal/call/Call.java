@@ -6,13 +6,13 @@ import com.nivaro.velocity.client.internal.routing.PartitionRoute;
 import com.nivaro.velocity.client.internal.routing.Request;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.NodeAddress;
-import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.ReadBounds;
 import com.nivaro.velocity.protocol.frame.UnroutedRequest;
+import com.nivaro.velocity.protocol.request.BindingAnswer;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -47,11 +47,12 @@ public record Call(
             int keyPartition,
             ByteWriter body,
             Request.Decoder<T> decoder) {
-        Request<Boolean> binding =
-                submitWrite(FrameType.BIND, bindingPartition, bindingBody, (answer, partition, nodeId) -> {
-                    Position.read(answer, partition);
-                    return answer.hasRemaining() && answer.readBoolean();
-                });
+        Request<Boolean> binding = submitWrite(
+                FrameType.BIND,
+                bindingPartition,
+                bindingBody,
+                (answer, partition, nodeId) ->
+                        BindingAnswer.read(answer, partition).isNew());
         return binding.thenCompose(isNew -> submitWrite(FrameType.DECIDE, keyPartition, body, decoder)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         failure instanceof VelocityException cause

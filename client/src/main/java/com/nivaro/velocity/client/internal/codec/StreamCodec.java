@@ -4,7 +4,6 @@ import com.nivaro.velocity.protocol.CompositeKeys;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.VelocityException;
-import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import java.util.List;
@@ -159,8 +158,7 @@ public final class StreamCodec {
         return getIndex(current.decisionNames, decisionName, ErrorCode.UNKNOWN_DECISION, "decision");
     }
 
-    public int readDecisionIndex(ByteReader reader) {
-        int decisionIndex = reader.readVarInt();
+    public int checkDecisionIndex(int decisionIndex) {
         if (decisionIndex >= current.decisionNames.size()) {
             throw new MalformedDataException("unknown decision index=%s".formatted(decisionIndex));
         }

@@ -1,0 +1,131 @@
+package com.nivaro.velocity.protocol.request;
+
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.RequestFlags;
+
+/**
+ * The body of an {@code APPEND}: its encoder, and a reusable view of one body that allocates nothing. The view checks the
+ * encoding, and leaves the checks against the schema to its user. Not thread-safe.
+ */
+public final class AppendBody {
+    public static final long NO_TIME = -1;
+
+    private int streamId;
+    private int flags;
+    private int idOffset;
+    private int idSize;
+    private int keyOffset;
+    private int keySize;
+    private int keyEndOffset;
+    private long time;
+    private int decisionIndex;
+    private int parametersOffset;
+    private int parametersLength;
+
+    /**
+     * Starts a body. The caller continues with the {@code text} id, the {@code text} primary key, {@link #writeTime},
+     * {@link #writeDecision} if {@code hasDecision}, and the {@code fields}.
+     */
+    public static ByteWriter beginBody(
+            ByteWriter body, int streamId, long time, boolean excludesCurrent, boolean hasDecision) {
+        return body.writeVarLong(streamId)
+                .writeByte((time == NO_TIME ? 0 : RequestFlags.HAS_TIME)
+                        | (excludesCurrent ? RequestFlags.EXCLUDE_CURRENT : 0)
+                        | (hasDecision ? RequestFlags.HAS_DECISION : 0));
+    }
+
+    public static ByteWriter writeTime(ByteWriter body, long time) {
+        return time == NO_TIME ? body : body.writeVarLong(time);
+    }
+
+    public static ByteWriter writeDecision(ByteWriter body, int decisionIndex, ByteWriter parameters) {
+        return body.writeVarLong(decisionIndex)
+                .writeVarLong(parameters.getSize())
+                .writeBytes(parameters.getArray(), 0, parameters.getSize());
+    }
+
+    /**
+     * Advances {@code body} to the event's {@code fields}, and returns this view. Its offsets are in the array of {@code body}.
+     *
+     * @throws VelocityException for an unknown flag or a negative time
+     */
+    public AppendBody read(ByteReader body) {
+        streamId = body.readVarInt();
+        flags = RequestFlags.readFlags(body, RequestFlags.ALL_APPEND_FLAGS);
+        idOffset = body.getOffset();
+        idSize = PackedText.validate(body);
+        keyOffset = body.getOffset();
+        keySize = PackedText.validate(body);
+        keyEndOffset = body.getOffset();
+        time = NO_TIME;
+        if ((flags & RequestFlags.HAS_TIME) != 0) {
+            time = body.readVarLong();
+            if (time < 0) {
+                throw new VelocityException(ErrorCode.INVALID_INPUT, "time must be at least 0");
+            }
+        }
+        if (hasDecision()) {
+            decisionIndex = body.readVarInt();
+            parametersLength = body.readVarInt();
+            parametersOffset = body.skipBytes(parametersLength);
+        }
+        return this;
+    }
+
+    public int getStreamId() {
+        return streamId;
+    }
+
+    public boolean excludesCurrent() {
+        return (flags & RequestFlags.EXCLUDE_CURRENT) != 0;
+    }
+
+    public int getIdOffset() {
+        return idOffset;
+    }
+
+    /** Returns the size of the id in UTF-8. */
+    public int getIdSize() {
+        return idSize;
+    }
+
+    /** Returns the offset of the primary key, at which the id ends. */
+    public int getKeyOffset() {
+        return keyOffset;
+    }
+
+    /** Returns the size of the primary key in UTF-8. */
+    public int getKeySize() {
+        return keySize;
+    }
+
+    public int getKeyEndOffset() {
+        return keyEndOffset;
+    }
+
+    /** Returns the event's time, or {@link #NO_TIME}. */
+    public long getTime() {
+        return time;
+    }
+
+    /** Returns whether the body has a decision. Otherwise its index and its parameters are undefined. */
+    public boolean hasDecision() {
+        return (flags & RequestFlags.HAS_DECISION) != 0;
+    }
+
+    public int getDecisionIndex() {
+        return decisionIndex;
+    }
+
+    public int getParametersOffset() {
+        return parametersOffset;
+    }
+
+    public int getParametersLength() {
+        return parametersLength;
+    }
+}
