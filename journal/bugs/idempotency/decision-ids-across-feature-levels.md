@@ -21,3 +21,5 @@ A file that level 1 accepted in another order stays valid until it gets a new st
 **Cost.** One byte in a backup's settings at level 2. In an upgraded cluster a new stream must be listed below those that were added before, and after a restore the lost streams must be added before any new one.
 
 **Elsewhere.** The refusal of a sensitive primary key after a restore with another secret also [ended at the first backup](decision-ids-of-a-lost-sensitive-stream.md).
+
+**Since 0.4.0,** [these rules end at feature level 3](decision-ids-of-upgraded-clusters.md), and the tests named here are replaced.

@@ -32,3 +32,5 @@ That stays open as part of the same known issue. The metadata group cannot tell 
 **Cost.** Format 2 of a schema revision, and format 3 of a backup's settings, both only at the second level. The `velocity` command of 0.2.0 can read neither.
 
 **Run.** With the fix, one run of the original case on real nodes saw 20 ids for 20 payouts.
+
+**Since 0.4.0,** [these rules end at feature level 3](decision-ids-of-upgraded-clusters.md), and the tests named here are replaced.

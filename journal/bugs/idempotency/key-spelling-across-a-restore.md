@@ -1,4 +1,4 @@
-# Two decision ids for the two spellings of a lost key (open)
+# Two decision ids for the two spellings of a lost key
 
 **Found** by an independent test of restores.
 
@@ -20,3 +20,5 @@ Hashing the unquoted key from `upgrade finalize` or from the first backup on bre
 **What to do.** Repeat a lost request with its original spelling.
 
 **Test.** `KeySpellingTest.keepsTheIdOfALostDecisionThatIsRepeatedWithTheOtherSpelling` is expected to fail.
+
+**Since 0.4.0,** [these rules end at feature level 3](decision-ids-of-upgraded-clusters.md), and the tests named here are replaced.

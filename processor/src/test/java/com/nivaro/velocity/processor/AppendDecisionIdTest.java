@@ -2,7 +2,6 @@ package com.nivaro.velocity.processor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.schema.SuccessorRules;
 import com.nivaro.velocity.protocol.SchemaSource;
@@ -29,16 +28,17 @@ class AppendDecisionIdTest {
     }
 
     @Test
-    @ExpectedToFail(message = "payouts at the first feature level")
-    void keepsTheIdsOfSuchAStreamFromBeforeTheFinalization() {
-        SuccessorRules rules = new SuccessorRules(false, true);
-        Schema original =
-                addStreams(addStreams(FIRST, rules, "charges", "payouts"), rules, "charges", "deposits", "payouts");
-        Schema restored = addStreams(FIRST, rules, "charges", "deposits", "payouts");
+    void keepsTheIdsOfANumberedStreamWhenLaterOnesAreNamed() {
+        Schema numbered = addStreams(FIRST, new SuccessorRules(false, true), "charges", "payouts");
+        Schema original = addStreams(
+                addStreams(numbered, "charges", "payouts", "fees"), "charges", "deposits", "payouts", "fees");
+        Schema restored = addStreams(numbered, "charges", "deposits", "payouts", "fees");
 
-        assertThat(authorize(restored, 2))
-                .as("payouts at the first feature level")
+        assertThat(authorize(restored, 1))
+                .as("payouts")
+                .isEqualTo(authorize(numbered, 1))
                 .isEqualTo(authorize(original, 1));
+        assertThat(authorize(restored, 3)).as("fees").isEqualTo(authorize(original, 2));
     }
 
     /** Returns the decision id, which the answer, a retry and the feed agree on. */

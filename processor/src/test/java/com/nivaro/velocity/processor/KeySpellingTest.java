@@ -6,7 +6,6 @@ import static com.nivaro.velocity.protocol.frame.FrameType.READ_OUTCOME;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.processor.format.BindingRecord;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.DecisionBody;
@@ -54,22 +53,6 @@ class KeySpellingTest {
         ByteReader found = replica.executeRead(READ_OUTCOME, Requests.encodeText(secondKey), NOW);
         assertThat(found.readBoolean()).isTrue();
         assertThat(Answers.readOutcome(found, requests.getStream())).isEqualTo(outcome);
-    }
-
-    /** The clients of a cluster that was upgraded directly from release 0.1.0 send {@code DECIDE} with the given spelling. */
-    @Test
-    @ExpectedToFail(message = "decision id of the other spelling")
-    void keepsTheIdOfALostDecisionThatIsRepeatedWithTheOtherSpelling() {
-        String lostId = decide("\"k\"", 5).outcome().decisionId();
-
-        try (TestReplica restored = new TestReplica(SCHEMA, 0, 1, 1)) {
-            ByteReader answer = restored.executeWrite(DECIDE, encodeRequest("k", "c1", 5), NOW);
-            assertThat(Answers.readDecision(answer, requests.getStream())
-                            .outcome()
-                            .decisionId())
-                    .as("decision id of the other spelling")
-                    .isEqualTo(lostId);
-        }
     }
 
     /** After accepted data loss, a client may not find the binding that tells it the spelling of its outcome. */

@@ -24,7 +24,8 @@ public sealed interface MetadataCommand {
                         reader.readString(),
                         SchemaSource.read(reader),
                         ApplySchema.readRisks(reader));
-            case FinalizeUpgrade.CODE -> new FinalizeUpgrade(reader.readVarInt());
+            case FinalizeUpgrade.CODE ->
+                new FinalizeUpgrade(reader.readVarInt(), reader.hasRemaining() && reader.readBoolean());
             case CancelMoves.CODE -> new CancelMoves();
             case RecordBackup.CODE -> new RecordBackup(LastBackup.read(reader));
             case RegisterSource.CODE -> RegisterSource.readBody(reader);
@@ -118,13 +119,25 @@ public sealed interface MetadataCommand {
         }
     }
 
-    /** Takes the next step towards feature level {@code level}. The sender repeats it until that level is active. */
-    record FinalizeUpgrade(int level) implements MetadataCommand {
+    /**
+     * Takes the next step towards feature level {@code level}. The sender repeats it until that level is active.
+     *
+     * @param allowsNewDecisionIds whether to end the old rules for decision ids also if the cluster has lost writes
+     */
+    record FinalizeUpgrade(int level, boolean allowsNewDecisionIds) implements MetadataCommand {
         private static final int CODE = 30;
 
+        public FinalizeUpgrade(int level) {
+            this(level, false);
+        }
+
+        /** Release 0.3.0 has no {@code allowsNewDecisionIds}, so the default is omitted. */
         @Override
         public void write(ByteWriter writer) {
             writer.writeByte(CODE).writeVarLong(level);
+            if (allowsNewDecisionIds) {
+                writer.writeBoolean(true);
+            }
         }
     }
 

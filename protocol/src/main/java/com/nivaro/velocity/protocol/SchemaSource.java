@@ -50,6 +50,11 @@ public record SchemaSource(String text, boolean backfills, byte[] compiled) {
         return List.copyOf(marked);
     }
 
+    /** Returns whether {@code sources} has the mark of {@link #markFirstReleaseSuccessor}. */
+    public static boolean isFirstReleaseSuccessor(List<SchemaSource> sources) {
+        return sources.get(0).backfills;
+    }
+
     public void write(ByteWriter writer) {
         writer.writeString(text).writeByte((backfills ? FLAG_BACKFILLS : 0) | (isCompiled() ? FLAG_COMPILED : 0));
         if (isCompiled()) {

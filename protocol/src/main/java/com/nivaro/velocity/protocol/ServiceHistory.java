@@ -39,6 +39,10 @@ public record ServiceHistory(
         }
     }
 
+    public ServiceHistory withRestoreOrigin(RestoreOrigin origin) {
+        return new ServiceHistory(metadataTimeline, highestTimeline, unservedPartitions, origin);
+    }
+
     /** Returns an epoch whose timeline the next accepted data loss of any group must exceed. */
     public long getReachedEpoch() {
         return highestTimeline * Timelines.EPOCHS_PER_TIMELINE;

@@ -49,6 +49,12 @@ public final class RestoreCommand implements Callable<Integer> {
             description = "With --directory: the secret of the cluster that was backed up.")
     private @Nullable Path secretFile;
 
+    @Option(
+            names = "--allow-new-decision-ids",
+            description =
+                    "Restore a backup of a cluster from release 0.1.0, although a repeated decision can get another id.")
+    private boolean allowsNewDecisionIds;
+
     @Option(names = "--json", description = "Print the result as JSON.")
     private boolean isJson;
 
@@ -65,6 +71,9 @@ public final class RestoreCommand implements Callable<Integer> {
                     Objects.requireNonNull(spec).commandLine(), "give SOURCE and one of --directory and --config");
         }
         NodeRestore restore = new StoredBackups(source).openBackup(id);
+        if (!allowsNewDecisionIds) {
+            restore.requireStableDecisionIds();
+        }
         UUID clusterId = directory == null
                 ? restoreNode(restore, Objects.requireNonNull(configFile))
                 : restoreLocalCluster(restore, directory);

@@ -4,11 +4,15 @@ import com.nivaro.velocity.cli.common.ClientCommand;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataCommand;
+import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.upgrade.Feature;
 import com.nivaro.velocity.protocol.upgrade.FeatureLevels;
+import com.nivaro.velocity.server.metadata.DecisionIdRules;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** {@code velocity upgrade}. */
 @Command(
@@ -38,6 +42,12 @@ public final class UpgradeCommand {
         private static final Duration RETRY_DELAY = Duration.ofMillis(100);
         private static final Duration STORE_TIMEOUT = Duration.ofSeconds(30);
 
+        @Option(
+                names = "--allow-new-decision-ids",
+                description =
+                        "End the rules for decision ids from before release 0.3.0, although the cluster has lost requests.")
+        private boolean allowsNewDecisionIds;
+
         @Override
         protected Output sendRequests(VelocityClient client) {
             UpgradeStatus status = new UpgradeStatus(
@@ -46,9 +56,15 @@ public final class UpgradeCommand {
             int level = status.getTargetLevel();
             long deadlineNanos = System.nanoTime() + STORE_TIMEOUT.toNanos();
             while (true) {
-                FeatureLevels levels = client.submitMetadataCommand(new MetadataCommand.FinalizeUpgrade(level), false)
-                        .featureLevels();
+                MetadataState state = client.submitMetadataCommand(
+                        new MetadataCommand.FinalizeUpgrade(level, allowsNewDecisionIds), false);
+                FeatureLevels levels = state.featureLevels();
                 if (levels.activeLevel() >= level) {
+                    if (levels.isActive(Feature.STABLE_DECISION_IDS) && DecisionIdRules.hasOldRules(state)) {
+                        System.err.println(
+                                "The cluster keeps its old rules for decision ids, because it was restored or has accepted data loss."
+                                        + " Once no lost request will be repeated, run this command again with --allow-new-decision-ids.");
+                    }
                     return new UpgradeStatus(levels, status.nodes()).createOutput();
                 }
                 if (System.nanoTime() - deadlineNanos > 0) {

@@ -42,7 +42,7 @@ public final class MetadataTarget implements FuzzTarget {
                             new SchemaSource("", false, new byte[] {1}))
                     .write(steps.writeByte(nodeId));
         }
-        new MetadataCommand.FinalizeUpgrade(3).write(steps.writeByte(NodeAddress.NO_NODE));
+        new MetadataCommand.FinalizeUpgrade(3, true).write(steps.writeByte(NodeAddress.NO_NODE));
         new MetadataCommand.CancelMoves().write(steps.writeByte(NodeAddress.NO_NODE));
         new MetadataCommand.RemoveNodes(List.of(1)).write(steps.writeByte(NodeAddress.NO_NODE));
         ByteWriter snapshot = new ByteWriter().writeBoolean(true);

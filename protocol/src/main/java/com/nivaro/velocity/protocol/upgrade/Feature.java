@@ -10,6 +10,9 @@ public enum Feature {
 
     /** Partitions record their recent epochs, and skip offsets after a restart, in place of logging a step-down. */
     EPOCH_HISTORY(3),
+
+    /** A cluster that began at level 1 derives new decision ids from the names of streams and from unquoted keys. */
+    STABLE_DECISION_IDS(3),
     ;
 
     private final int level;

@@ -8,26 +8,50 @@ import com.nivaro.velocity.processor.schema.SuccessorRules;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.RestoreOrigin;
 import com.nivaro.velocity.protocol.SchemaRisk;
+import com.nivaro.velocity.protocol.SchemaSource;
+import com.nivaro.velocity.protocol.ServiceHistory;
+import com.nivaro.velocity.protocol.upgrade.Feature;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the decision ids of a stream that was lost with a restore and is added again. A cluster never changes between
- * numbered and named ids, so each of its backups gives the same ones.
+ * Keeps the decision id of a request that was lost with a restore or accepted data loss, and is repeated. A cluster that
+ * began at feature level 1 has the old rules, which depend on its history, until {@link #endOldRules}. See {@code
+ * journal/bugs/idempotency/decision-ids-of-upgraded-clusters.md}.
  */
-final class DecisionIdRules {
+public final class DecisionIdRules {
     private DecisionIdRules() {}
+
+    /** Returns whether new streams are numbered, and a cluster of release 0.1.0 hashes idempotency keys with their quotes. */
+    public static boolean hasOldRules(MetadataState state) {
+        return getOrigin(state).hasNumberedDecisionIds();
+    }
 
     static SuccessorRules selectRules(MetadataState state) {
         return new SuccessorRules(
-                !getOrigin(state).hasNumberedDecisionIds(),
-                getOrigin(state).lostSinceMillis() == 0 && state.getLossCount() == 0);
+                !hasOldRules(state), getOrigin(state).lostSinceMillis() == 0 && state.getLossCount() == 0);
+    }
+
+    /**
+     * Returns {@code state} with the rules that need no history, once its feature level has them. A cluster that has lost
+     * requests keeps the old rules unless {@code allowsNewIds}, because a repetition needs the rules of its original.
+     */
+    static MetadataState endOldRules(MetadataState state, boolean allowsNewIds) {
+        ServiceHistory history = state.serviceHistory();
+        boolean mayLackQuotedKeys =
+                history.highestTimeline() > 0 && SchemaSource.isFirstReleaseSuccessor(state.schemas());
+        return hasOldRules(state)
+                        && state.featureLevels().isActive(Feature.STABLE_DECISION_IDS)
+                        && (allowsNewIds || !(mayLackStreams(state) || mayLackQuotedKeys))
+                ? state.withServiceHistory(
+                        history.withRestoreOrigin(getOrigin(state).withStableDecisionIds()))
+                : state;
     }
 
     /** Returns why {@code next} could give a lost guarded append another decision id, or null. */
     static @Nullable String findRefusal(MetadataState state, Schema latest, Schema next, Set<SchemaRisk> allowedRisks) {
-        if (getOrigin(state).hasNumberedDecisionIds() && changesStreamNumbers(state, latest, next)) {
+        if (hasOldRules(state) && changesStreamNumbers(state, latest, next)) {
             return ("list the streams %s in this order, and new ones below them. This cluster derives decision ids from the"
                             + " order in which streams were added, which a restore takes from the file")
                     .formatted(StreamOrder.listAddedStreamNames(latest));
@@ -35,7 +59,7 @@ final class DecisionIdRules {
         List<StreamDefinition> addedStreams = next.getDeclaredStreams().stream()
                 .skip(latest.getStreams().size())
                 .toList();
-        String idChange = describeIdChange(state, latest, addedStreams);
+        String idChange = describeIdChange(state, addedStreams);
         return idChange == null || allowedRisks.contains(SchemaRisk.NEW_DECISION_IDS)
                 ? null
                 : "%s, or give %s if no such appends were lost"
@@ -43,41 +67,34 @@ final class DecisionIdRules {
     }
 
     /** Returns why {@code state} does not determine the decision ids of {@code addedStreams}, with the remedy, or null. */
-    private static @Nullable String describeIdChange(
-            MetadataState state, Schema latest, List<StreamDefinition> addedStreams) {
-        String hashChange = describeHashChange(state, latest);
+    private static @Nullable String describeIdChange(MetadataState state, List<StreamDefinition> addedStreams) {
+        String hashChange = describeHashChange(getOrigin(state));
         for (StreamDefinition stream : addedStreams) {
             if (hashChange != null && stream.getPrimaryKey().fields().stream().anyMatch(FieldDefinition::sensitive)) {
                 return "stream %s has a sensitive primary key, and this cluster was %s"
                         .formatted(stream.name(), hashChange);
             }
         }
-        String orderLoss = describeOrderLoss(state);
-        return orderLoss != null && addedStreams.size() > 1
-                ? ("this cluster %s, so the decision ids of"
-                                + " repeated guarded appends follow the order in which streams are added. Add the streams %s one at a time,"
-                                + " in their original order")
-                        .formatted(
-                                orderLoss,
-                                addedStreams.stream()
-                                        .map(StreamDefinition::name)
-                                        .toList())
+        return hasOldRules(state) && mayLackStreams(state) && !addedStreams.isEmpty()
+                ? ("this cluster began before release 0.3.0, and may have lost streams with a restore or accepted data loss. Its decision ids follow"
+                                + " the order in which streams were added, which it cannot check for %s. To keep the ids of repeated guarded appends, add the"
+                                + " lost streams one at a time in their original order with --allow-new-decision-ids")
+                        .formatted(addedStreams.stream()
+                                .map(StreamDefinition::name)
+                                .toList())
                 : null;
     }
 
-    /** Returns why streams may have been lost that a file of the first feature level listed in any order, or null. */
-    private static @Nullable String describeOrderLoss(MetadataState state) {
-        if (getOrigin(state).isOfFirstLevel()) {
-            return "was restored from a backup that precedes `velocity upgrade finalize` or follows accepted data loss";
-        }
-        return getOrigin(state).hasNumberedDecisionIds() && state.getLossCount() > 0
-                ? "began before release 0.3.0 and has accepted data loss"
-                : null;
+    /** A restore by release 0.2.0 recorded no origin, but only a restore of that release derived the checksum from the id. */
+    private static boolean mayLackStreams(MetadataState state) {
+        return getOrigin(state).lostSinceMillis() != 0
+                || state.getLossCount() > 0
+                || state.initialMembersChecksum()
+                        == state.layout().getClusterId().hashCode();
     }
 
     /** Returns why a stream that is added again may hash its keys differently, with the remedy, or null. */
-    private static @Nullable String describeHashChange(MetadataState state, Schema latest) {
-        RestoreOrigin origin = getOrigin(state);
+    private static @Nullable String describeHashChange(RestoreOrigin origin) {
         if (origin.hasOtherSecret()) {
             return "restored with another secret_file, so its repeated guarded appends would get other decision ids. Restore"
                     + " with the old secret_file";
@@ -86,11 +103,7 @@ final class DecisionIdRules {
             return "restored from a backup of release 0.1.0. Repeated guarded appends to a stream that 0.1.0 added would get"
                     + " other decision ids. Restore and add the stream with 0.1.0 and then upgrade";
         }
-        // A backup of the first feature level does not record whether data loss was accepted before it.
-        return latest.getStreams().getFirst().isFromFirstRelease() && describeOrderLoss(state) != null
-                ? "created by release 0.1.0 and may have lost streams of that release. Repeated guarded appends to a stream"
-                        + " that 0.1.0 added would get other decision ids. Restore a backup that has the stream"
-                : null;
+        return null;
     }
 
     /** A file that the first feature level accepted in another order stays valid until it gets a new stream. */

@@ -23,10 +23,7 @@ public final class FirstLevelMetadata {
         }
         ServiceHistory history = state.serviceHistory();
         return state.withFeatureLevels(FeatureLevels.createFinalized(FeatureRange.SECOND_LEVEL))
-                .withServiceHistory(new ServiceHistory(
-                        history.metadataTimeline(),
-                        history.highestTimeline(),
-                        history.unservedPartitions(),
-                        history.restoreOrigin().withNumberedDecisionIds()));
+                .withServiceHistory(
+                        history.withRestoreOrigin(history.restoreOrigin().withNumberedDecisionIds()));
     }
 }

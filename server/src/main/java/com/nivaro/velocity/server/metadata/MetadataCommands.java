@@ -29,7 +29,9 @@ final class MetadataCommands {
         return switch (command) {
             case MetadataCommand.Rebalance rebalance -> rebalanceNodes(state, rebalance, observations);
             case MetadataCommand.FinalizeUpgrade upgrade ->
-                UpgradeFinalizer.advanceLevels(state, upgrade.level(), observations);
+                DecisionIdRules.endOldRules(
+                        UpgradeFinalizer.advanceLevels(state, upgrade.level(), observations),
+                        upgrade.allowsNewDecisionIds());
             case MetadataCommand.CancelMoves _ -> MoveScheduler.cancelMoves(state, observations);
             case MetadataCommand.RecordBackup record -> recordBackup(state, record.backup(), observations);
             case MetadataCommand.RegisterSource source -> SourceRegistry.registerSource(state, source);

@@ -89,6 +89,17 @@ public final class NodeRestore {
         }
     }
 
+    /** Throws {@link ConfigException} if a lost decision can get another decision id when it is repeated. */
+    public void requireStableDecisionIds() {
+        if (settings.origin().hasNumberedDecisionIds() && SchemaSource.isFirstReleaseSuccessor(settings.schemas())) {
+            throw new ConfigException(
+                    ("backup id=%s is of a cluster that derived decision ids from the spelling of idempotency keys, as release 0.1.0 did."
+                                    + " A lost decision gets another decision_id, and can be paid twice, if it is repeated with other quotes or was made after"
+                                    + " `velocity upgrade finalize` of level 3. Restore a backup from after that command, or give --allow-new-decision-ids")
+                            .formatted(catalog.getId()));
+        }
+    }
+
     /** Returns a random id whose last group names the backup, so that one cluster cannot be made of two backups. */
     public UUID createClusterId() {
         UUID random = UUID.randomUUID();

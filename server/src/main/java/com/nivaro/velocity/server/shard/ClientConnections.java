@@ -12,6 +12,7 @@ import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Welcome;
 import com.nivaro.velocity.protocol.hashing.StreamHashing;
 import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.metadata.DecisionIdRules;
 import com.nivaro.velocity.server.network.CallerClocks;
 import com.nivaro.velocity.server.network.NetworkContext;
 import com.nivaro.velocity.server.security.Caller;
@@ -44,12 +45,14 @@ final class ClientConnections {
     private ClusterLayout layout;
     private volatile Schema schema;
     private long lossCount;
+    private boolean hasOldDecisionIds;
     private long bufferBytes;
 
     ClientConnections(NetworkContext context) {
         this.context = context;
         layout = context.getLayout();
         schema = context.view().getSchema();
+        hasOldDecisionIds = DecisionIdRules.hasOldRules(context.view().getState());
         lossCount = Math.max(context.view().getState().getLossCount(), LossCounts.getLossCount(schema.getRevision()));
         routing = new RequestRouting(context, () -> createDescriptor().getWireVersion());
     }
@@ -74,7 +77,7 @@ final class ClientConnections {
                         config.nodeId(),
                         config.shardCount(),
                         layout,
-                        createDescriptor(),
+                        describeSchemaForClients(),
                         shard.getOwners(),
                         context.security().describeHashings(caller, schema))
                 .write(writer);
@@ -156,7 +159,19 @@ final class ClientConnections {
         }
         schema = newSchema;
         announceLossCount(LossCounts.getLossCount(schema.getRevision()));
-        SchemaDescriptor descriptor = createDescriptor();
+        sendSchemaToAllClients();
+    }
+
+    /** Under the old rules, the clients of a cluster of release 0.1.0 send an idempotency key with its quotes. */
+    void announceDecisionIdRules(boolean hasOldRules) {
+        if (hasOldRules != hasOldDecisionIds) {
+            hasOldDecisionIds = hasOldRules;
+            sendSchemaToAllClients();
+        }
+    }
+
+    private void sendSchemaToAllClients() {
+        SchemaDescriptor descriptor = describeSchemaForClients();
         for (ClientConnection connection : connections) {
             Caller caller = connection.getCaller();
             connection.setAuthorizer(new FrameAuthorizer(context.security(), caller, schema.getDescriptor()));
@@ -171,6 +186,14 @@ final class ClientConnections {
 
     private SchemaDescriptor createDescriptor() {
         return new SchemaDescriptor(schema.getVersion(), schema.getDescriptor().streams(), lossCount);
+    }
+
+    private SchemaDescriptor describeSchemaForClients() {
+        List<SchemaDescriptor.Stream> streams = schema.getDescriptor().streams().stream()
+                .map(stream -> stream.withKeySpelling(
+                        stream.mayHaveQuotedKeys(), stream.keepsKeySpelling() && hasOldDecisionIds))
+                .toList();
+        return new SchemaDescriptor(schema.getVersion(), streams, lossCount);
     }
 
     private void sendToAllClients(FrameType type, Consumer<ByteWriter> bodyEncoder) {

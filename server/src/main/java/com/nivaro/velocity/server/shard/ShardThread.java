@@ -21,6 +21,7 @@ import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import com.nivaro.velocity.protocol.upgrade.FeatureGate;
 import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.metadata.DecisionIdRules;
 import com.nivaro.velocity.server.network.FrameHandler;
 import com.nivaro.velocity.server.network.NetworkContext;
 import com.nivaro.velocity.server.network.Sockets;
@@ -178,6 +179,7 @@ public final class ShardThread implements ShardHost {
             getShard().recordReachedEpoch(state.serviceHistory().getReachedEpoch());
             getShard().updateSchema(schema);
             clients.announceLossCount(state.getLossCount());
+            clients.announceDecisionIdRules(DecisionIdRules.hasOldRules(state));
         });
     }
 

@@ -2,6 +2,7 @@ package com.nivaro.velocity.server.compatibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ClusterLayout;
@@ -9,8 +10,10 @@ import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.SchemaRisk;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.codec.Hashes;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.StoredLevels;
+import com.nivaro.velocity.server.backup.BackupRun;
 import com.nivaro.velocity.server.config.ConfigException;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.restore.NodeRestore;
@@ -118,6 +121,7 @@ final class ReleasedDataTest {
         if (release.equals(FIRST_RELEASE)) {
             assertSchemaDefectsAreReported();
         }
+        assertFinalizationEndsTheOldDecisionIds();
     }
 
     @Test
@@ -127,12 +131,18 @@ final class ReleasedDataTest {
         StoredBackups backups = new StoredBackups(backupDirectory);
         assertThat(backups.verifyBackups(null).problems()).isEmpty();
         NodeRestore restore = backups.openBackup(null);
+        if (release.equals(FIRST_RELEASE)) {
+            assertThatThrownBy(restore::requireStableDecisionIds).hasMessageContaining("--allow-new-decision-ids");
+        } else {
+            restore.requireStableDecisionIds();
+        }
         createCluster(restore.createClusterId());
         for (int nodeId : InProcessCluster.NODE_IDS) {
             restore.restoreNode(NodeConfig.load(cluster.getConfigFile(nodeId)), _ -> {});
         }
         assertRestoredCluster();
-        assertNewSensitivePrimaryKeyIsRefusedOnlyForFirstRelease();
+        assertNewStreamIsRefusedOnlyForNumberedIds();
+        assertFinalizationEndsTheOldDecisionIds();
     }
 
     @Test
@@ -190,7 +200,7 @@ final class ReleasedDataTest {
     }
 
     /** Release 0.1.0 may have added the stream after its backup, with another hash algorithm. */
-    private void assertNewSensitivePrimaryKeyIsRefusedOnlyForFirstRelease() {
+    private void assertNewStreamIsRefusedOnlyForNumberedIds() {
         try (VelocityClient client = cluster.connectClient()) {
             List<SchemaSource> sources = client.getMetadata().schemas();
             // Omits the rules that only release 0.1.0 accepted.
@@ -202,14 +212,42 @@ final class ReleasedDataTest {
                     "next.yaml",
                     new SchemaSource(text, false),
                     EnumSet.complementOf(EnumSet.of(SchemaRisk.NEW_DECISION_IDS)));
-            if (release.equals(FIRST_RELEASE)) {
+            if (FIRST_LEVEL_RELEASES.contains(release)) {
                 assertThatThrownBy(() -> client.submitMetadataCommand(command, false))
-                        .hasMessageContaining("a backup of release 0.1.0");
+                        .hasMessageContaining(
+                                release.equals(FIRST_RELEASE)
+                                        ? "a backup of release 0.1.0"
+                                        : "began before release 0.3.0");
             } else {
                 assertThat(client.submitMetadataCommand(command, false).schemas())
                         .hasSize(sources.size() + 1);
             }
         }
+    }
+
+    /** The HTTP gateway's client is connected throughout. Outcomes that exist keep their ids. */
+    private void assertFinalizationEndsTheOldDecisionIds() throws Exception {
+        Path backupDirectory = directory.resolve("finalized-backup");
+        try (VelocityClient client = cluster.connectClient()) {
+            var command = new MetadataCommand.FinalizeUpgrade(FeatureRange.THIRD_LEVEL, true);
+            InProcessCluster.waitUntil(
+                    "level 3 is active",
+                    () -> catchThrowable(() -> client.submitMetadataCommand(command, false)) == null
+                            && client.getMetadata().featureLevels().isLevelActive(FeatureRange.THIRD_LEVEL));
+            new BackupRun(client, backupDirectory, new BackupRun.Options(null, 1L << 40, _ -> {})).takeBackup();
+        }
+        new StoredBackups(backupDirectory).openBackup(null).requireStableDecisionIds();
+        assertThat(sendDecision("transactions", "refund", "\"later\"")
+                        .path("decision_id")
+                        .asString())
+                .as("decision_id of a new key with quotes")
+                .isEqualTo(computeDecisionId("later"));
+        assertQuotedKeysKeepTheirIdentity();
+    }
+
+    private static String computeDecisionId(String hashedKey) {
+        ByteBuffer hash = ByteBuffer.wrap(Hashes.computeSha256(hashedKey.getBytes(StandardCharsets.UTF_8)));
+        return new UUID(hash.getLong(), hash.getLong()).toString();
     }
 
     private void assertRestoredCluster() throws Exception {
@@ -270,9 +308,7 @@ final class ReleasedDataTest {
 
     /** A decision that the release made after its backup gets the same id again. 0.1.0 derived it from the quotes too. */
     private void assertQuotedKeysKeepTheirIdentity() throws Exception {
-        String hashedKey = release.equals(FIRST_RELEASE) ? "\"lost\"" : "lost";
-        ByteBuffer hash = ByteBuffer.wrap(Hashes.computeSha256(hashedKey.getBytes(StandardCharsets.UTF_8)));
-        String expectedId = new UUID(hash.getLong(), hash.getLong()).toString();
+        String expectedId = computeDecisionId(release.equals(FIRST_RELEASE) ? "\"lost\"" : "lost");
         for (String key : List.of("\"lost\"", "lost")) {
             assertThat(sendDecision("transactions", "refund", key)
                             .path("decision_id")

@@ -24,6 +24,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import com.nivaro.velocity.protocol.upgrade.FeatureLevels;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.server.backup.BackupSettings;
 import java.util.List;
 import java.util.Set;
@@ -67,21 +68,80 @@ class SchemaHistoryTest {
     }
 
     @Test
-    void numbersTheDecisionIdsOfAnUpgradedClusterThroughEveryBackupAndRestore() {
+    void namesTheDecisionIdsOfAnUpgradedClusterFromTheThirdLevel() {
+        convertState();
+        assertThat(addVersion(TEXT + LOGINS).hasNamedDecisionIds(1)).isFalse();
+        finalizeUpgrade(false);
+        BackupSettings backup = createBackupSettings();
+        assertThat(addVersion(TEXT + PAYOUTS + LOGINS).hasNamedDecisionIds(2)).isTrue();
+
+        restoreState(backup, 0);
+        Schema latest = addVersion(TEXT + LOGINS.replace("logins", "deposits") + PAYOUTS + LOGINS);
+
+        assertThat(IntStream.range(1, 4).mapToObj(latest::hasNamedDecisionIds)).containsExactly(false, true, true);
+    }
+
+    /** The backup cannot show whether a new stream is a lost one, nor which number or rule that had. */
+    @Test
+    void refusesEveryNewStreamAfterTheRestoreOfABackupWithNumberedIds() {
         BackupSettings firstLevelBackup = createFirstLevelBackup(0);
         convertState();
-        BackupSettings secondLevelBackup = createBackupSettings();
-        assertThat(addVersion(TEXT + LOGINS).hasNamedDecisionIds(1)).isFalse();
 
-        for (BackupSettings backup : List.of(firstLevelBackup, secondLevelBackup)) {
+        for (BackupSettings backup : List.of(firstLevelBackup, createBackupSettings())) {
             restoreState(backup, 0);
-            BackupSettings nextBackup = createBackupSettings();
-            assertThat(addVersion(TEXT + LOGINS).hasNamedDecisionIds(1)).isFalse();
-
-            restoreState(nextBackup, 0);
-            state = state.withLastBackup(new LastBackup(5, 6));
-            assertThat(addVersion(TEXT + LOGINS).hasNamedDecisionIds(1)).isFalse();
+            assertNewStreamsNeedTheOption();
+            restoreState(createBackupSettings(), 0);
+            assertNewStreamsNeedTheOption();
         }
+    }
+
+    @Test
+    void refusesEveryNewStreamAfterARestoreByRelease020() {
+        state = state.withInitialMembersChecksum(state.layout().getClusterId().hashCode());
+        convertState();
+
+        assertNewStreamsNeedTheOption();
+    }
+
+    @Test
+    void refusesEveryNewStreamAfterALossOfMetadataWithNumberedIds() {
+        state = state.withVersion(LossCounts.getFirstNumber(1));
+        convertState();
+
+        assertNewStreamsNeedTheOption();
+        restoreState(createBackupSettings(), 0);
+        assertNewStreamsNeedTheOption();
+    }
+
+    @Test
+    void keepsTheSpellingOfKeysAfterALossUntilTheOperatorAllowsNewIds() {
+        state = state.withSchemas(SchemaSource.markFirstReleaseSuccessor(state.schemas()));
+        convertState();
+        MetadataState intact = state;
+        finalizeUpgrade(false);
+        assertThat(DecisionIdRules.hasOldRules(state)).isFalse();
+
+        state = intact.withServiceHistory(
+                new ServiceHistory(0, 1, List.of(), intact.serviceHistory().restoreOrigin()));
+        finalizeUpgrade(false);
+        assertThat(DecisionIdRules.hasOldRules(state)).isTrue();
+        finalizeUpgrade(true);
+        assertThat(DecisionIdRules.hasOldRules(state)).isFalse();
+    }
+
+    /** With the option, the streams get the numbers that they had. Leaves {@code state} unchanged. */
+    private void assertNewStreamsNeedTheOption() {
+        MetadataState original = state;
+        assertThatThrownBy(() -> addVersion(TEXT + PAYOUTS))
+                .hasMessageContainingAll("one at a time", "--allow-new-decision-ids");
+        finalizeUpgrade(false);
+        assertThatThrownBy(() -> addVersion(TEXT + PAYOUTS)).hasMessageContaining("--allow-new-decision-ids");
+        assertThat(addVersion(TEXT + LOGINS, SchemaRisk.NEW_DECISION_IDS).hasNamedDecisionIds(1))
+                .isFalse();
+
+        finalizeUpgrade(true);
+        assertThat(addVersion(TEXT + PAYOUTS + LOGINS).hasNamedDecisionIds(2)).isTrue();
+        state = original;
     }
 
     @Test
@@ -194,17 +254,12 @@ class SchemaHistoryTest {
 
     /** Release 0.1.0 may have added the stream after the time of the surviving disk, with another hash algorithm. */
     @Test
-    void refusesALostSensitiveStreamAfterALossOfMetadataOnlyInAClusterOfTheFirstRelease() {
+    void refusesALostSensitiveStreamAfterALossOfMetadataInAClusterOfTheFirstRelease() {
         var source =
                 new SchemaSource(TEXT + LOGINS.replace("user: string", "user: {type: string, sensitive: true}"), false);
         var command = new MetadataCommand.ApplySchema(1, "s.yaml", source);
         var confirmed = new MetadataCommand.ApplySchema(1, "s.yaml", source, Set.of(SchemaRisk.NEW_DECISION_IDS));
         convertState();
-        assertThat(new SchemaCommands(FIRST, true)
-                        .addVersion(state.withVersion(LossCounts.getFirstNumber(1)), command)
-                        .schemas())
-                .hasSize(2);
-
         Schema released = Schema.parseHistory(List.of(new SchemaSource(TEXT, false)));
         SchemaCommands withSecret = new SchemaCommands(released, true);
         state = state.withSchemas(List.of(released.getSource()));
@@ -212,51 +267,15 @@ class SchemaHistoryTest {
 
         state = state.withVersion(LossCounts.getFirstNumber(1));
         BackupSettings firstLevelBackup = createFirstLevelBackup(0);
-        assertThatThrownBy(() -> withSecret.addVersion(state, command)).hasMessageContaining("release 0.1.0");
+        assertThatThrownBy(() -> withSecret.addVersion(state, command))
+                .hasMessageContaining("began before release 0.3.0");
 
         for (BackupSettings backup : List.of(firstLevelBackup, createBackupSettings())) {
             restoreState(backup, 0);
-            assertThatThrownBy(() -> withSecret.addVersion(state, command)).hasMessageContaining("release 0.1.0");
+            assertThatThrownBy(() -> withSecret.addVersion(state, command))
+                    .hasMessageContaining("began before release 0.3.0");
             assertThat(withSecret.addVersion(state, confirmed).schemas()).hasSize(2);
         }
-    }
-
-    @Test
-    void takesNoStreamNumbersFromAFileAfterALossOfMetadata() {
-        state = state.withVersion(LossCounts.getFirstNumber(1));
-        convertState();
-        assertThatThrownBy(() -> addVersion(TEXT + PAYOUTS + LOGINS)).hasMessageContaining("one at a time");
-
-        restoreState(createBackupSettings(), 0);
-        assertThatThrownBy(() -> addVersion(TEXT + PAYOUTS + LOGINS)).hasMessageContaining("one at a time");
-
-        addVersion(TEXT + LOGINS);
-        assertThat(addVersion(TEXT + LOGINS + PAYOUTS).getStreams())
-                .map(StreamDefinition::name)
-                .endsWith("logins", "payouts");
-    }
-
-    @Test
-    void takesNoStreamNumbersFromAFileAfterARestoreOfTheFirstLevel() {
-        BackupSettings backup = createFirstLevelBackup(0);
-        addFirstLevelVersion(TEXT + LOGINS);
-        List<StreamDefinition> lostStreams =
-                addFirstLevelVersion(TEXT + PAYOUTS + LOGINS).getStreams();
-        restoreState(backup, 0);
-
-        for (BackupSettings settings : List.of(backup, createBackupSettings())) {
-            restoreState(settings, 0);
-            assertThatThrownBy(() -> addVersion(TEXT + PAYOUTS + LOGINS))
-                    .hasMessageContaining("[payouts, logins] one at a time");
-            addVersion(TEXT + LOGINS);
-            assertThat(addVersion(TEXT + LOGINS + PAYOUTS).getStreams())
-                    .map(StreamDefinition::name)
-                    .isEqualTo(lostStreams.stream().map(StreamDefinition::name).toList());
-        }
-        restoreState(backup, 0);
-        assertThat(addVersion(TEXT + PAYOUTS + LOGINS, SchemaRisk.NEW_DECISION_IDS)
-                        .getStreams())
-                .hasSize(3);
     }
 
     @Test
@@ -383,6 +402,23 @@ class SchemaHistoryTest {
                     .extracting(SchemaSource::text)
                     .containsExactly(TEXT, TEXT.replace("1000s", "2h"));
         }
+    }
+
+    private void finalizeUpgrade(boolean allowsNewDecisionIds) {
+        Observations observations = new Observations(0);
+        NodeReport report = new NodeReport(
+                1,
+                List.of(),
+                FeatureRange.CURRENT_BUILD,
+                new FeatureLevels(2, 3),
+                DiskReport.UNLIMITED,
+                MemoryReport.UNLIMITED,
+                state.version(),
+                null);
+        NODES.forEach(node -> observations.addReport(node.id(), report));
+        var command = new MetadataCommand.FinalizeUpgrade(FeatureRange.THIRD_LEVEL, allowsNewDecisionIds);
+        state = MetadataCommands.evaluateCommand(state, command, observations, () -> commands);
+        assertThat(state.featureLevels().activeLevel()).isEqualTo(FeatureRange.THIRD_LEVEL);
     }
 
     private void convertState() {
