@@ -38,6 +38,20 @@ A cursor without marks needs a count that is certainly committed.
 | Keep `STEP_DOWN` for them | Few, but it still skips if the owner crashes |
 | **The counts at the last digest command that a later one names** | At most 10 s of activity. An idle partition logs up to two more digest commands, after which nothing repeats. |
 
+## Callers as witnesses
+
+A refused token protects one read. The second approval of a lost refund carries none, so the caller that saw the first must stop it.
+
+| Question | Options | Chosen |
+|---|---|---|
+| How does a client show its offsets? | In `HELLO`: that node may lag, and could not answer. In every write: bytes and a check for each authorization. One logged command for each partition and connection: a burst of entries at every failover. | `READ_POSITION`, a default read. Only a lost offset leads to `REPORT_LOST_POSITION`, whose command checks it again and sets the `RestoreGuard`. Two requests also let the role be declared on the type. |
+| When? | On every new connection: writes through the third replica could pass before it, and each failover would wait for a read. | Whenever a connection changes while fewer than two replicas stay connected. Two disks cannot return together otherwise, and the failure of one node costs nothing. The partition's writes wait. |
+| What ends a guard for good? | Clients report again after each outage. | `restore accept` records its offset, and every lost offset below it is given up. A reported offset beyond the end makes the partition skip past it, by at most 2^33. |
+| What of a client without the role `decide`? | Failing its appends would stop a connector, with no problem in the status. | It logs an error, and its `readYourWrites` reads fail. |
+
+A caller with the role `decide` can invent a lost offset, and so stop a partition's decisions. `RolledBackDisksTest` covers Java and HTTP, and `AuthorizationTest` the other roles.
+The client now stores one offset for each answer also without `readYourWrites`.
+
 ## Evidence and cost
 
 Both expected failures of `UncommittedSuffixTest` pass. `ForkedHistoryTest` forks at random, and passed 400 seeds. Its first version failed for a reason in the simulator: a machine that returned from a power loss never reset its

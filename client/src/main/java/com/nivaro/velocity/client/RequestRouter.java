@@ -3,15 +3,20 @@ package com.nivaro.velocity.client;
 import com.nivaro.velocity.client.admin.MetadataCalls;
 import com.nivaro.velocity.client.internal.call.Call;
 import com.nivaro.velocity.client.internal.call.FencingBarrier;
+import com.nivaro.velocity.client.internal.call.FutureResults;
 import com.nivaro.velocity.client.internal.call.Submitter;
 import com.nivaro.velocity.client.internal.codec.ClusterMetadata;
 import com.nivaro.velocity.client.internal.codec.ReadHeader;
 import com.nivaro.velocity.client.internal.codec.StreamCodec;
+import com.nivaro.velocity.client.internal.codec.WrittenOffsets;
 import com.nivaro.velocity.client.internal.routing.PartitionRoute;
+import com.nivaro.velocity.client.internal.routing.PositionCheck;
 import com.nivaro.velocity.client.internal.routing.Request;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.protocol.PositionStatus;
+import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -19,6 +24,8 @@ import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.ReadBounds;
 import com.nivaro.velocity.protocol.frame.UnroutedRequest;
 import com.nivaro.velocity.protocol.request.BindingAnswer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -87,6 +94,45 @@ public final class RequestRouter {
     public CompletableFuture<AppendResult> appendEvent(
             String stream, Event event, AppendOptions options, Predicate<Object> admission) {
         return client.appendAsync(stream, event, options, admission);
+    }
+
+    /**
+     * Fails with {@link ErrorCode#INVALID_TOKEN} unless the cluster has kept every offset of {@code tokens}.
+     *
+     * @param reportsLoss whether an offset that was lost without an operator's acceptance stops its partition's decisions
+     */
+    public CompletableFuture<Boolean> requireKeptOffsets(List<Token> tokens, boolean reportsLoss, long deadlineNanos) {
+        ClusterMetadata cluster = submitter.getMetadata();
+        if (cluster == null) {
+            throw createMissingSchemaError();
+        }
+        tokens.forEach(token -> token.requireCluster(cluster.getLayout()));
+        WrittenOffsets offsets = cluster.getWrittenOffsets();
+        if (!offsets.canCheckPositions()) {
+            // This client can have connected before the level was activated.
+            return MetadataCalls.readMetadata(new Call(submitter, cluster, deadlineNanos))
+                    .thenCompose(state -> {
+                        offsets.recordFeatureLevel(state.featureLevels().activeLevel());
+                        if (!offsets.canCheckPositions()) {
+                            throw new VelocityException(
+                                    ErrorCode.INVALID_INPUT,
+                                    "min_position on a write needs `velocity upgrade finalize`");
+                        }
+                        return requireKeptOffsets(tokens, reportsLoss, deadlineNanos);
+                    });
+        }
+        List<CompletableFuture<PositionCheck>> checks = new ArrayList<>();
+        tokens.forEach(token -> token.forEachOffset((partition, offset) -> checks.add(
+                PositionCheck.checkOffset(submitter::submit, partition, offset, reportsLoss, deadlineNanos))));
+        return FutureResults.whenAllDone(checks, () -> {
+            for (CompletableFuture<PositionCheck> result : checks) {
+                PositionCheck check = FutureResults.getResult(result);
+                if (check.status() != PositionStatus.KEPT) {
+                    throw check.createError();
+                }
+            }
+            return true;
+        });
     }
 
     /** Returns the partition that a read of the key needs. Throws {@link VelocityException} if that is unknown. */

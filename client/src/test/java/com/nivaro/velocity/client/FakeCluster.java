@@ -47,6 +47,7 @@ final class FakeCluster implements AutoCloseable {
                             new SchemaDescriptor.Decision("decline", List.of())))));
 
     volatile ClusterLayout layout;
+    volatile int featureLevel;
     final Map<Integer, PartitionOwner> owners = new ConcurrentHashMap<>();
 
     /** Receives every request but PING, on the connection's thread. By default they wait for {@link #takeRequest}. */

@@ -151,7 +151,8 @@ final class FakeNode {
                                     cluster.layout,
                                     schema,
                                     List.copyOf(cluster.owners.values()),
-                                    List.of())::write);
+                                    List.of(),
+                                    cluster.featureLevel)::write);
                 } else if (type == FrameType.CLOCK) {
                     sendTimes.add(frame.readLong());
                 } else if (!silentSockets.contains(socket)) {

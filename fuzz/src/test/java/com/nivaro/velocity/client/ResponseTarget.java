@@ -85,7 +85,8 @@ public final class ResponseTarget implements FuzzTarget {
                         Inputs.SCHEMA.getDescriptor(),
                         List.of(new PartitionOwner(0, 1, 1)),
                         List.of(new StreamHashing(
-                                "s", HashAlgorithm.SIPHASH, 3, new HashKey("s", 1, 2), List.of(List.of(1)))))
+                                "s", HashAlgorithm.SIPHASH, 3, new HashKey("s", 1, 2), List.of(List.of(1)))),
+                        3)
                 .write(welcome);
         return List.of(
                 encodeBytes(0, 1, 2, 3, 1, 1, 1, 2, 1, 4, 1, 6).toByteArray(),

@@ -16,6 +16,7 @@ import com.nivaro.velocity.processor.record.RecordGeneration;
 import com.nivaro.velocity.processor.request.DecisionAvailability;
 import com.nivaro.velocity.processor.request.DeltaEstimator;
 import com.nivaro.velocity.processor.request.EmptyWrite;
+import com.nivaro.velocity.processor.request.LostPositionReport;
 import com.nivaro.velocity.processor.request.PreparedRead;
 import com.nivaro.velocity.processor.request.PreparedWrite;
 import com.nivaro.velocity.processor.request.ReadRequests;
@@ -108,6 +109,7 @@ public final class PartitionState implements AutoCloseable {
             case FENCE_DECISIONS -> new EmptyWrite(CommandType.FENCE_DECISIONS);
             case ACCEPT_RESTORE ->
                 new RestoreAcceptance(components.restoreGuard().getUnrecordedLostSinceMillis());
+            case REPORT_LOST_POSITION -> new LostPositionReport(body.readCounter());
             case MARK_HISTORY -> new EmptyWrite(CommandType.MARK_HISTORY);
             default -> throw new MalformedDataException("frame type %s is not a write".formatted(type));
         };

@@ -1,12 +1,17 @@
 package com.nivaro.velocity.processor;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.processor.aggregate.EvaluationRules;
+import com.nivaro.velocity.processor.format.CommandType;
+import com.nivaro.velocity.processor.request.LostPositionReport;
 import com.nivaro.velocity.processor.request.PreparedRead;
 import com.nivaro.velocity.processor.request.PreparedWrite;
+import com.nivaro.velocity.processor.request.RestoreAcceptance;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.PartitionLineage;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.FeedHistory;
 import com.nivaro.velocity.protocol.OutcomeCursor;
 import com.nivaro.velocity.protocol.Timelines;
@@ -120,6 +125,41 @@ class RecentEpochsTest {
         }
 
         assertThat(Timelines.getSequenceBase(addOutcome())).isZero();
+    }
+
+    @Test
+    void refusesDecisionsFromAReportedLossUntilItsAcceptance() {
+        long keptOffset = addOutcome();
+        long unreachedOffset = keptOffset + 5;
+
+        reportPosition(keptOffset);
+        assertThat(state.findRestoreProblem()).isNull();
+        reportPosition(unreachedOffset);
+        restoreCheckpoint();
+        assertThatThrownBy(this::addOutcome).hasFieldOrPropertyWithValue("code", ErrorCode.RESTORE_NOT_ACCEPTED);
+        assertThat(state.hasLostOffset(unreachedOffset)).isTrue();
+
+        applyEntry(entry -> new RestoreAcceptance(0).writeCommand(new byte[0][], NOW, entry));
+        restoreCheckpoint();
+        reportPosition(unreachedOffset);
+        assertThat(state.findRestoreProblem()).isNull();
+    }
+
+    @Test
+    void setsNoGuardForAPositionThatAcceptedDataLossHasGivenUp() {
+        long keptOffset = addOutcome();
+        epoch += Timelines.EPOCHS_PER_TIMELINE;
+        applyEntry(entry ->
+                PartitionLineage.writeForkCommand(CommandType.START_TIMELINE, new UUID(2, 2), keptOffset, entry));
+
+        reportPosition(keptOffset + 1);
+
+        assertThat(state.hasLostOffset(keptOffset + 1)).isTrue();
+        assertThat(state.findRestoreProblem()).isNull();
+    }
+
+    private void reportPosition(long offset) {
+        applyEntry(entry -> new LostPositionReport(offset).writeCommand(new byte[0][], NOW, entry));
     }
 
     private void skipOffsets() {

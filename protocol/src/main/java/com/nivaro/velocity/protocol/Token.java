@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Minimum offsets in the partitions of one cluster. Immutable. {@link #toString} is opaque and URL-safe. */
@@ -134,6 +135,13 @@ public final class Token {
             }
         }
         return 0;
+    }
+
+    /** Passes each partition with each of its offsets to {@code action}. */
+    public void forEachOffset(BiConsumer<Integer, Long> action) {
+        for (int index = 0; index < entries.length; index += 2) {
+            action.accept((int) entries[index], entries[index + 1]);
+        }
     }
 
     /** Returns a modifiable copy of the highest offsets, by partition. */

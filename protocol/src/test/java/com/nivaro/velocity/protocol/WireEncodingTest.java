@@ -93,14 +93,20 @@ class WireEncodingTest {
                         HashAlgorithm.AES_CMAC,
                         7,
                         new HashKey("transactions", 1, -2),
-                        List.of(List.of(0)))));
+                        List.of(List.of(0)))),
+                3);
         ByteWriter writer = new ByteWriter();
         welcome.write(writer);
         assertThat(Welcome.read(new ByteReader(writer.toByteArray())))
                 .usingRecursiveComparison()
                 .isEqualTo(welcome);
 
-        for (int length = 0; length < writer.getSize(); length++) {
+        // Release 0.3.0 ends before the feature level.
+        int lengthWithoutLevel = writer.getSize() - 1;
+        assertThat(Welcome.read(new ByteReader(writer.getArray(), 0, lengthWithoutLevel))
+                        .featureLevel())
+                .isZero();
+        for (int length = 0; length < lengthWithoutLevel; length++) {
             ByteReader truncated = new ByteReader(writer.getArray(), 0, length);
             assertThatThrownBy(() -> Welcome.read(truncated)).isInstanceOf(MalformedDataException.class);
         }

@@ -19,7 +19,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
         name = "accept",
         description =
-                "Allow decisions and Kafka connectors after a restore, or connectors after a loss of the metadata."
+                "Allow decisions and Kafka connectors after a restore or a rollback of two disks, or connectors after a loss of the metadata."
                         + " A decision made after the backup can be approved again.")
 final class RestoreAcceptCommand extends ClientCommand {
     @Option(names = "--schema", paramLabel = "FILE", description = "First apply the latest schema, which is in FILE.")

@@ -97,18 +97,32 @@ public final class BackupCalls {
     }
 
     public static CompletableFuture<Optional<Instant>> acceptRestore(Call call) {
-        List<CompletableFuture<Long>> answers = new ArrayList<>();
+        List<CompletableFuture<Acceptance>> answers = new ArrayList<>();
         for (int partition = 0; partition < call.cluster().getLayout().getPartitionCount(); partition++) {
             answers.add(call.submitWrite(
                     FrameType.ACCEPT_RESTORE,
                     partition,
                     new ByteWriter(0),
-                    (answer, answerPartition, nodeId) -> answer.readVarLong()));
+                    (answer, answerPartition, nodeId) ->
+                            new Acceptance(answer.readVarLong(), answer.hasRemaining() ? answer.readVarLong() : 0)));
         }
-        return OperatorCalls.requireAllParts(answers)
-                .thenApply(ignored -> findLostSince(
-                        answers.stream().map(FutureResults::getResult).toList()));
+        return OperatorCalls.requireAllParts(answers).thenApply(ignored -> {
+            List<Acceptance> acceptances =
+                    answers.stream().map(FutureResults::getResult).toList();
+            Optional<Instant> restoreSince = findLostSince(
+                    acceptances.stream().map(Acceptance::restoreSinceMillis).toList());
+            Optional<Instant> rollbackSince = acceptances.stream()
+                    .map(Acceptance::rollbackSinceMillis)
+                    .filter(millis -> millis > 0)
+                    .min(Comparator.naturalOrder())
+                    .map(Instant::ofEpochMilli);
+            // Partitions keep reporting a loss that was accepted earlier.
+            return Stream.concat(restoreSince.stream(), rollbackSince.stream()).max(Comparator.naturalOrder());
+        });
     }
+
+    /** One partition's starts of the intervals that a restore and a reported rollback have lost, or 0. */
+    private record Acceptance(long restoreSinceMillis, long rollbackSinceMillis) {}
 
     /** A partition reports 0 unless it was restored. */
     private static Optional<Instant> findLostSince(List<Long> millisByPartition) {

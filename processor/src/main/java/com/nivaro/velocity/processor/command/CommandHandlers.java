@@ -87,6 +87,7 @@ public final class CommandHandlers {
             case STEP_DOWN -> fromEffect(timelines::applyStepDown);
             case RECORD_EPOCHS -> fromActivation(() -> components.lineage().startRecording(components.feed()));
             case SKIP_OFFSETS -> fromEffect(timelines::applySkip);
+            case REPORT_LOST_POSITION -> timelines::applyLostPosition;
             case MARK_HISTORY -> timelines::applyHistoryMark;
 
             case V010_APPEND -> v010::applyAppend;

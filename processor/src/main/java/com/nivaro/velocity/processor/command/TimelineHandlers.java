@@ -3,11 +3,17 @@ package com.nivaro.velocity.processor.command;
 import com.nivaro.velocity.processor.apply.AnswerSink;
 import com.nivaro.velocity.processor.state.ApplyProgress;
 import com.nivaro.velocity.processor.state.PartitionComponents;
+import com.nivaro.velocity.processor.state.PartitionLineage;
+import com.nivaro.velocity.protocol.PositionStatus;
+import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import org.jspecify.annotations.Nullable;
 
 /** The commands that start, describe or accept a timeline after data loss or a restore. */
 record TimelineHandlers(PartitionComponents components) {
+    /** A lost history can be ahead by a few restarts. A wider skip would let one caller use up the timeline's offsets. */
+    private static final long MAX_REPORTED_LEAD = 8 * Timelines.MIN_RESTART_GAP;
+
     void applyFork(ByteReader body) {
         components.lineage().applyFork(body, components.feed());
     }
@@ -25,7 +31,22 @@ record TimelineHandlers(PartitionComponents components) {
 
     void applySkip(ByteReader body) {
         ApplyProgress progress = components.progress();
-        components.lineage().trySkip(progress, progress.getOffset() + body.readCounter(), components.feed());
+        components.lineage().skipOffsets(progress, progress.getOffset() + body.readCounter(), components.feed());
+    }
+
+    void applyLostPosition(ByteReader body, @Nullable AnswerSink sink) {
+        ApplyProgress progress = components.progress();
+        PartitionLineage lineage = components.lineage();
+        long offset = body.readCounter();
+        PositionStatus status = lineage.getPositionStatus(offset, progress.getOffset() - 1);
+        if (status == PositionStatus.LOST) {
+            components.restoreGuard().recordRollback(lineage.getEpochs().getTimeBefore(offset));
+            // A skip keeps new commands from taking the offset, and lets an acceptance cover it.
+            if (offset >= progress.getOffset() && offset - progress.getOffset() <= MAX_REPORTED_LEAD) {
+                lineage.skipOffsets(progress, offset + Timelines.MIN_RESTART_GAP, components.feed());
+            }
+        }
+        AnswerSink.writeAnswer(sink, answer -> answer.writeEnum(status));
     }
 
     void applyStepDown(ByteReader body) {
@@ -47,7 +68,7 @@ record TimelineHandlers(PartitionComponents components) {
 
     void applyRestoreAcceptance(ByteReader body, @Nullable AnswerSink sink) {
         components.restoreGuard().applyAcceptCommand(body);
-        AnswerSink.writeAnswer(
-                sink, answer -> answer.writeVarLong(components.restoreGuard().getLostSinceMillis()));
+        components.lineage().acceptLostOffsets(components.progress().getOffset());
+        AnswerSink.writeAnswer(sink, components.restoreGuard()::writeAcceptAnswer);
     }
 }

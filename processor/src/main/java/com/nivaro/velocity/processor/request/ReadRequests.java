@@ -48,6 +48,7 @@ public final class ReadRequests {
             case READ_BINDING -> prepareBindingRead(body);
             case READ_OUTCOME -> prepareOutcomeRead(body);
             case READ_OUTCOME_FEED -> prepareFeedRead(body);
+            case READ_POSITION -> new PositionRead(components, body.readCounter());
             case READ_SCHEMA_PROGRESS ->
                 new SchemaProgressRead(
                         components.windows(), components.progress().getHorizon());

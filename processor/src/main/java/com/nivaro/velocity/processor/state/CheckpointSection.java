@@ -18,8 +18,13 @@ public record CheckpointSection(
         BiConsumer<PartitionComponents, ByteWriter> encoder,
         BiConsumer<PartitionComponents, ByteReader> decoder) {
     /** One element per section, each with the next free tag. They are restored in this order. */
-    public static final List<CheckpointSection> ALL = List.of(new CheckpointSection(
-            1,
-            (components, section) -> components.lineage().writeEpochs(section),
-            (components, section) -> components.lineage().restoreEpochs(section)));
+    public static final List<CheckpointSection> ALL = List.of(
+            new CheckpointSection(
+                    1,
+                    (components, section) -> components.lineage().writeEpochs(section),
+                    (components, section) -> components.lineage().restoreEpochs(section)),
+            new CheckpointSection(
+                    2,
+                    (components, section) -> components.restoreGuard().writeRollback(section),
+                    (components, section) -> components.restoreGuard().restoreRollback(section)));
 }

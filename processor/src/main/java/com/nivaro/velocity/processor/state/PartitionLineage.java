@@ -3,6 +3,7 @@ package com.nivaro.velocity.processor.state;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.SizePrefix;
 import com.nivaro.velocity.protocol.LostOffsets;
+import com.nivaro.velocity.protocol.PositionStatus;
 import com.nivaro.velocity.protocol.Timeline;
 import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -26,6 +27,9 @@ public final class PartitionLineage {
 
     /** Is kept while {@link #epochs} are recorded. */
     private final CommittedOutcomes committedOutcomes = new CommittedOutcomes();
+
+    /** Of the last {@link CommandType#ACCEPT_RESTORE} since the epochs are recorded. */
+    private long acceptedOffset;
 
     /** Of the last {@link CommandType#STEP_DOWN}. The counts are empty if there was none. */
     private long stepDownOffset;
@@ -94,10 +98,10 @@ public final class PartitionLineage {
     }
 
     /** Makes the command that {@code progress} is at continue at {@code targetOffset}, if the timeline has room. */
-    public boolean trySkip(ApplyProgress progress, long targetOffset, OutcomeFeed feed) {
+    public void skipOffsets(ApplyProgress progress, long targetOffset, OutcomeFeed feed) {
         long offset = progress.getOffset();
         if (!Timelines.canSkip(offset, targetOffset)) {
-            return false;
+            return;
         }
         if (offset == epochs.getFirstOffset()) {
             epochs.moveFirstOffset(targetOffset);
@@ -105,7 +109,6 @@ public final class PartitionLineage {
             epochs.endEpoch(offset - 1, targetOffset, progress.getPreviousLogTime(), feed.listCounts());
         }
         progress.setOffset(targetOffset);
-        return true;
     }
 
     /** Applies {@link CommandType#STEP_DOWN} at {@code offset}. */
@@ -154,8 +157,22 @@ public final class PartitionLineage {
 
     /** Returns whether {@link #getLostOffsets} of {@code currentOffset} contains {@code offset}. */
     public boolean hasLostOffset(long offset, long currentOffset) {
-        return epochs.findGapTime(offset).isPresent()
-                || getAcceptedLosses(currentOffset).contains(offset);
+        return epochs.hasSkipped(offset) || getAcceptedLosses(currentOffset).contains(offset);
+    }
+
+    /** {@code currentOffset} must be at least every offset that this history has acknowledged. */
+    public PositionStatus getPositionStatus(long offset, long currentOffset) {
+        if (offset <= currentOffset && !hasLostOffset(offset, currentOffset)) {
+            return PositionStatus.KEPT;
+        }
+        return offset <= acceptedOffset || getAcceptedLosses(currentOffset).contains(offset)
+                ? PositionStatus.GIVEN_UP
+                : PositionStatus.LOST;
+    }
+
+    /** Gives up whatever was lost before {@code offset}. */
+    public void acceptLostOffsets(long offset) {
+        acceptedOffset = epochs.isRecording() ? offset : 0;
     }
 
     /** Release 0.1.0 recorded no kept offsets. */
@@ -224,11 +241,13 @@ public final class PartitionLineage {
         }
         epochs.writeCheckpoint(section);
         committedOutcomes.writeCheckpoint(section);
+        section.writeVarLong(acceptedOffset);
     }
 
     void restoreEpochs(ByteReader section) {
         epochs.restoreCheckpoint(section);
         committedOutcomes.restoreCheckpoint(section);
+        acceptedOffset = section.readCounter();
     }
 
     void writeCheckpoint(ByteWriter metadata) {

@@ -8,7 +8,6 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
@@ -59,15 +58,23 @@ public final class RecentEpochs {
         addEpoch(new EndedEpoch(last.firstOffset, last.lastOffset, nextOffset, last.lastLogTime, last.outcomeCounts));
     }
 
-    /** Returns the log time before the gap that holds {@code offset}, or nothing if no listed gap does. */
-    OptionalLong findGapTime(long offset) {
+    boolean hasSkipped(long offset) {
         // Most tokens are of the current epoch, and end the loop at once.
         for (int index = endedEpochs.size() - 1; index >= 0 && offset < endedEpochs.get(index).nextOffset; index--) {
             if (offset > endedEpochs.get(index).lastOffset) {
-                return OptionalLong.of(endedEpochs.get(index).lastLogTime);
+                return true;
             }
         }
-        return OptionalLong.empty();
+        return false;
+    }
+
+    /** Returns the log time before the last gap that starts below {@code lostOffset}, or 0. */
+    public long getTimeBefore(long lostOffset) {
+        return endedEpochs.reversed().stream()
+                .filter(epoch -> epoch.lastOffset < lostOffset)
+                .mapToLong(EndedEpoch::lastLogTime)
+                .findFirst()
+                .orElse(0);
     }
 
     Stream<LostOffsets.Range> streamGaps() {

@@ -9,12 +9,17 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses decisions after a restore from backup, until an operator accepts that later outcomes are forgotten. */
+/** Refuses decisions after a restore from backup or a reported rollback, until an operator accepts that outcomes are forgotten. */
 public final class RestoreGuard {
     /** The start of the lost interval of the last restore, or 0 if there was none. */
     private long lostSinceMillis;
 
     private boolean isPending;
+
+    /** Like {@link #lostSinceMillis}, for the last rollback of two disks that a caller has reported. */
+    private long rollbackSinceMillis;
+
+    private boolean isRollbackPending;
 
     /** From the cluster's metadata. It is not replicated, so applying a command must not read it. */
     private long clusterLostSinceMillis;
@@ -32,6 +37,13 @@ public final class RestoreGuard {
         }
     }
 
+    /** Applies a {@link CommandType#REPORT_LOST_POSITION} whose offset is lost. */
+    public void recordRollback(long lastKeptMillis) {
+        long sinceMillis = Math.max(1, lastKeptMillis);
+        rollbackSinceMillis = isRollbackPending ? Math.min(rollbackSinceMillis, sinceMillis) : sinceMillis;
+        isRollbackPending = true;
+    }
+
     /** Makes a partition that has lost its own record of the restore refuse decisions too. */
     public void setClusterLostSinceMillis(long millis) {
         clusterLostSinceMillis = millis;
@@ -47,6 +59,14 @@ public final class RestoreGuard {
             lostSinceMillis = command.readVarLong();
         }
         isPending = false;
+        isRollbackPending = false;
+    }
+
+    public void writeAcceptAnswer(ByteWriter answer) {
+        answer.writeVarLong(lostSinceMillis);
+        if (rollbackSinceMillis > 0) {
+            answer.writeVarLong(rollbackSinceMillis);
+        }
     }
 
     public long getLostSinceMillis() {
@@ -55,6 +75,11 @@ public final class RestoreGuard {
 
     /** Returns why decisions are refused, or null if they are not. */
     public @Nullable String findProblem() {
+        if (isRollbackPending) {
+            return ("decisions are refused after a rollback of two disks: a caller has shown that writes since %s are lost,"
+                            + " and a decision among them can be approved again; run `velocity restore accept` to accept that")
+                    .formatted(Instant.ofEpochMilli(rollbackSinceMillis));
+        }
         return isPending || getUnrecordedLostSinceMillis() != 0
                 ? ("decisions are refused after a restore from backup: writes since %s may be lost, and a decision made"
                                 + " since then can be approved again; run `velocity restore accept` to accept that")
@@ -67,6 +92,17 @@ public final class RestoreGuard {
         if (problem != null) {
             throw new VelocityException(ErrorCode.RESTORE_NOT_ACCEPTED, problem);
         }
+    }
+
+    void writeRollback(ByteWriter section) {
+        if (rollbackSinceMillis > 0) {
+            section.writeVarLong(rollbackSinceMillis).writeBoolean(isRollbackPending);
+        }
+    }
+
+    void restoreRollback(ByteReader section) {
+        rollbackSinceMillis = section.readCounter();
+        isRollbackPending = section.readBoolean();
     }
 
     void writeCheckpoint(ByteWriter metadata) {

@@ -14,6 +14,7 @@ public enum Access {
     READ_ANY_STREAM(Role.READ.getBit(), "role read on any stream"),
     READ_ANY_STREAM_OUTCOME(Role.READ.getBit() | Role.DECIDE.getBit(), "role read or decide on any stream"),
     WRITE_ANY_STREAM(Role.APPEND.getBit() | Role.DECIDE.getBit(), "role append or decide on any stream"),
+    DECIDE_ON_ANY_STREAM(Role.DECIDE.getBit(), "role decide on any stream"),
 
     ADMINISTER_CLUSTER(Role.ADMIN.getBit(), "role admin on *");
 

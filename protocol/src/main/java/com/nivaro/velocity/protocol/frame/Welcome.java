@@ -13,6 +13,7 @@ import java.util.List;
  *
  * @param owners the known owners of the partitions on the connection's shard
  * @param hashings one for each stream; empty if the cluster has no secret
+ * @param featureLevel the active one; 0 from a node of release 0.3.0
  */
 public record Welcome(
         int nodeId,
@@ -20,7 +21,8 @@ public record Welcome(
         ClusterLayout layout,
         SchemaDescriptor schema,
         List<PartitionOwner> owners,
-        List<StreamHashing> hashings) {
+        List<StreamHashing> hashings,
+        int featureLevel) {
     public static Welcome read(ByteReader reader) {
         int nodeId = reader.readVarInt();
         int shardCount = reader.readVarInt();
@@ -28,7 +30,14 @@ public record Welcome(
         SchemaDescriptor schema = SchemaDescriptor.read(reader);
         List<PartitionOwner> owners = reader.readList(PartitionOwner::read);
         List<StreamHashing> hashings = StreamHashing.readAll(reader);
-        return new Welcome(nodeId, shardCount, layout, schema.readTrailer(reader), owners, hashings);
+        return new Welcome(
+                nodeId,
+                shardCount,
+                layout,
+                schema.readTrailer(reader),
+                owners,
+                hashings,
+                reader.hasRemaining() ? reader.readVarInt() : 0);
     }
 
     public void write(ByteWriter writer) {
@@ -37,5 +46,6 @@ public record Welcome(
         schema.write(writer);
         StreamHashing.writeAll(writer.writeList(owners, PartitionOwner::write), hashings);
         schema.writeTrailer(writer);
+        writer.writeVarLong(featureLevel);
     }
 }

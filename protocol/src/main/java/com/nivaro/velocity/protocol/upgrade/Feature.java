@@ -13,6 +13,9 @@ public enum Feature {
 
     /** A cluster that began at level 1 derives new decision ids from the names of streams and from unquoted keys. */
     STABLE_DECISION_IDS(3),
+
+    /** Clients check their acknowledged offsets with {@code READ_POSITION}, and a lost one stops decisions. */
+    POSITION_CHECKS(3),
     ;
 
     private final int level;

@@ -10,6 +10,7 @@ import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.access.Access;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.input.IdempotencyKeys;
 import com.nivaro.velocity.server.network.CallerClocks;
@@ -87,8 +88,14 @@ final class ApiHandler {
             target.requireKnownParameters(route.getParameterNames());
             long startNanos = MonotonicClock.nanoTime();
             ClockCheck clock = ClockCheck.readHeader(request.headers(), target, headNanos, callerClocks);
-            CompletableFuture<?> call =
-                    callRoute(route, target, request.headers(), body, channel, caller, charge, clock);
+            CompletableFuture<?> call = route.isWrite()
+                            && !target.getValues("min_position").isEmpty()
+                    ? checkMinPositions(target, caller)
+                            .thenComposeAsync(
+                                    _ -> callRoute(
+                                            route, target, request.headers(), body, channel, caller, charge, clock),
+                                    channel.eventLoop())
+                    : callRoute(route, target, request.headers(), body, channel, caller, charge, clock);
             metrics.timeCall(route, startNanos, call);
             return call;
         } catch (RuntimeException exception) {
@@ -102,6 +109,16 @@ final class ApiHandler {
 
     void countResponse(Object result) {
         metrics.countResponse(result);
+    }
+
+    /** Only a caller that may decide can stop decisions with a lost token. */
+    private CompletableFuture<Boolean> checkMinPositions(RequestTarget target, Caller caller) {
+        return router.requireKeptOffsets(
+                target.listMinPositions(),
+                caller.principal()
+                        .isAllowed(Access.DECIDE_ON_STREAM, target.segments().get(3)),
+                MonotonicClock.nanoTime()
+                        + target.getTimeout(DEFAULT_TIMEOUT_MILLIS).toNanos());
     }
 
     private CompletableFuture<?> callRoute(

@@ -114,15 +114,19 @@ record RequestTarget(List<String> segments, Map<String, List<String>> parameters
                 NodeAddress.NO_NODE,
                 getBoolean("allow_partial"),
                 getBoolean("skip_expired"));
-        for (String token : getValues("min_position")) {
-            try {
-                options = options.withMinPosition(Token.parse(token));
-            } catch (VelocityException exception) {
-                throw new VelocityException(
-                        exception.getCode(), "query parameter 'min_position': " + exception.getMessage());
-            }
+        for (Token token : listMinPositions()) {
+            options = options.withMinPosition(token);
         }
         return options;
+    }
+
+    List<Token> listMinPositions() {
+        try {
+            return getValues("min_position").stream().map(Token::parse).toList();
+        } catch (VelocityException exception) {
+            throw new VelocityException(
+                    exception.getCode(), "query parameter 'min_position': " + exception.getMessage());
+        }
     }
 
     private static String decodeSegment(String segment) {

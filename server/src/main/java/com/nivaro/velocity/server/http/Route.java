@@ -6,13 +6,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The method, path and query parameters of each operation. In a path, {@code *} matches any one segment. */
 enum Route {
-    APPEND(HttpMethod.POST, "/v1/streams/*/events", "include exclude_current"),
+    APPEND(HttpMethod.POST, "/v1/streams/*/events", "include exclude_current min_position"),
     READ_KEY(HttpMethod.GET, "/v1/streams/*/keys/*/*", "min_position max_staleness_ms sources allow_partial"),
-    APPEND_BATCH(HttpMethod.POST, "/v1/streams/*/events/batch", "include exclude_current"),
+    APPEND_BATCH(HttpMethod.POST, "/v1/streams/*/events/batch", "include exclude_current min_position"),
     READ_KEYS(HttpMethod.POST, "/v1/streams/*/keys/read", "min_position max_staleness_ms sources allow_partial"),
     READ_EVENT(HttpMethod.GET, "/v1/streams/*/keys/*/*/events/*", "min_position max_staleness_ms"),
     READ_STATE(HttpMethod.GET, "/v1/streams/*/keys/*/*/state", "min_position max_staleness_ms"),
-    DECIDE(HttpMethod.POST, "/v1/streams/*/decisions/*", ""),
+    DECIDE(HttpMethod.POST, "/v1/streams/*/decisions/*", "min_position"),
     FIND_OUTCOME(HttpMethod.GET, "/v1/streams/*/decisions/*/outcomes/*", "min_position max_staleness_ms"),
     READ_OUTCOMES(HttpMethod.GET, "/v1/streams/*/outcomes", "after limit skip_expired min_position max_staleness_ms"),
     STATUS(HttpMethod.GET, "/v1/status", ""),
@@ -73,6 +73,10 @@ enum Route {
 
     List<String> getParameterNames() {
         return parameterNames;
+    }
+
+    boolean isWrite() {
+        return this == APPEND || this == APPEND_BATCH || this == DECIDE;
     }
 
     private boolean isProbe() {

@@ -79,7 +79,8 @@ final class ClientConnections {
                         layout,
                         describeSchemaForClients(),
                         shard.getOwners(),
-                        context.security().describeHashings(caller, schema))
+                        context.security().describeHashings(caller, schema),
+                        context.view().getState().featureLevels().activeLevel())
                 .write(writer);
         writer.endLengthPrefix(prefixOffset);
         return connection;

@@ -42,6 +42,7 @@ paths:
         - $ref: "#/components/parameters/caller_time"
         - $ref: "#/components/parameters/include"
         - $ref: "#/components/parameters/exclude_current"
+        - $ref: "#/components/parameters/min_position"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Event"}}}
@@ -63,6 +64,7 @@ paths:
         - $ref: "#/components/parameters/caller_time"
         - $ref: "#/components/parameters/include"
         - $ref: "#/components/parameters/exclude_current"
+        - $ref: "#/components/parameters/min_position"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/EventBatch"}}}
@@ -170,6 +172,7 @@ paths:
         - {name: Idempotency-Key, in: header, required: true, description: "With or without double quotes. A key with a comma needs them.", schema: {$ref: "#/components/schemas/Identifier"}}
         - $ref: "#/components/parameters/timeout_ms"
         - $ref: "#/components/parameters/caller_time"
+        - $ref: "#/components/parameters/min_position"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/DecisionRequest"}}}

@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.nivaro.velocity.client.AppendOptions;
 import com.nivaro.velocity.client.Credential;
 import com.nivaro.velocity.client.DecisionRequest;
+import com.nivaro.velocity.client.DecisionResult;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.access.Access;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -164,6 +166,23 @@ class AuthorizationTest {
     }
 
     @Test
+    void lostTokenStopsNoDecisionWithoutTheDecideRole() throws IOException {
+        try (VelocityClient decider = buildClient("decide")) {
+            DecisionRequest refund =
+                    DecisionRequest.of("refund", "r3", CARD).withEventId("none").with("amount", 1);
+            DecisionResult first = decider.decide(STREAM, refund);
+            Token unreached = Token.of(
+                    first.getToken().getClusterId(),
+                    Map.of(first.position().partition(), first.position().offset() + 1000));
+
+            sendHttp("append", "POST", "/v1/streams/transactions/events?min_position=" + unreached, "{}")
+                    .requireProblem(400, "invalid_token", "is lost");
+
+            assertThat(decider.decide(STREAM, refund).replayed()).isTrue();
+        }
+    }
+
+    @Test
     void outcomeOfAnotherStreamIsNotFoundByItsIdempotencyKey() throws IOException {
         int partition;
         try (VelocityClient client = buildClient("decide")) {
@@ -240,6 +259,7 @@ class AuthorizationTest {
             case READ_STREAM_OUTCOME -> Set.of("read", "decide", "stream-admin", "not-admin");
             case READ_ANY_STREAM -> Set.of("read", "stream-admin", "other-stream", "not-admin");
             case READ_ANY_STREAM_OUTCOME -> Set.of("read", "decide", "stream-admin", "other-stream", "not-admin");
+            case DECIDE_ON_ANY_STREAM -> Set.of("decide", "stream-admin", "other-stream", "not-admin");
             case WRITE_ANY_STREAM -> Set.of("append", "decide", "stream-admin", "other-stream", "not-admin");
             case ADMINISTER_CLUSTER -> Set.of();
         };

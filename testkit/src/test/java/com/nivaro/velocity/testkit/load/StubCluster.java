@@ -143,7 +143,7 @@ final class StubCluster {
                     .mapToObj(partition -> new PartitionOwner(partition, 1 + partition % ClusterLayout.ZONE_COUNT, 1))
                     .toList();
             int prefixOffset = FrameType.WELCOME.beginFrame(output);
-            new Welcome(nodeId, SHARD_COUNT, layout, SCHEMA, owners, List.of(HASHING)).write(output);
+            new Welcome(nodeId, SHARD_COUNT, layout, SCHEMA, owners, List.of(HASHING), 0).write(output);
             output.endLengthPrefix(prefixOffset);
             return;
         }

@@ -1,11 +1,15 @@
 package com.nivaro.velocity.client.internal.call;
 
 import com.nivaro.velocity.client.internal.codec.ClusterMetadata;
+import com.nivaro.velocity.client.internal.codec.WrittenOffsets;
 import com.nivaro.velocity.client.internal.routing.CallTimer;
 import com.nivaro.velocity.client.internal.routing.PartitionRoute;
+import com.nivaro.velocity.client.internal.routing.PositionCheck;
 import com.nivaro.velocity.client.internal.routing.Request;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.PositionStatus;
 import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -16,6 +20,7 @@ import com.nivaro.velocity.protocol.request.BindingAnswer;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,7 +94,7 @@ public record Call(
 
     /**
      * Accepted data loss can take a write of this client, whose offset {@code read} names. {@code currentRead} then
-     * reflects all others without naming them.
+     * reflects all others without naming them. The read fails if a write was lost without an operator's acceptance.
      */
     public <T> CompletableFuture<T> retryWithoutWrittenOffsets(
             Function<Call, CompletableFuture<T>> read, Function<Call, CompletableFuture<T>> currentRead) {
@@ -100,7 +105,7 @@ public record Call(
         return read.apply(untimedCall)
                 .exceptionallyCompose(failure ->
                         failure instanceof VelocityException refusal && refusal.getCode() == ErrorCode.INVALID_TOKEN
-                                ? currentRead.apply(untimedCall)
+                                ? checkWrittenOffsets().thenCompose(checked -> currentRead.apply(untimedCall))
                                 : CompletableFuture.failedFuture(failure));
     }
 
@@ -188,9 +193,29 @@ public record Call(
         return submitter.submit(request);
     }
 
+    /** Fails if one of them is lost. A partition that does not answer in half of the remaining time is left out. */
+    private CompletableFuture<?> checkWrittenOffsets() {
+        WrittenOffsets offsets = cluster.getWrittenOffsets();
+        long checkDeadlineNanos = deadlineNanos - (deadlineNanos - MonotonicClock.nanoTime()) / 2;
+        return CompletableFuture.allOf(IntStream.range(0, cluster.getLayout().getPartitionCount())
+                .filter(partition -> offsets.canCheckPositions() && offsets.getReadBound(partition) > 0)
+                .mapToObj(partition -> PositionCheck.checkOffset(
+                                submitter::submit, partition, offsets.getReadBound(partition), true, checkDeadlineNanos)
+                        .handle((check, failure) -> {
+                            if (check != null) {
+                                check.recordStatus(offsets);
+                                if (check.status() == PositionStatus.LOST) {
+                                    throw check.createError();
+                                }
+                            }
+                            return true;
+                        }))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
     private boolean hasWrittenOffsets() {
         for (int partition = 0; partition < cluster.getLayout().getPartitionCount(); partition++) {
-            if (cluster.getWrittenOffset(partition) > 0) {
+            if (cluster.getWrittenOffsets().getReadBound(partition) > 0) {
                 return true;
             }
         }
@@ -208,7 +233,7 @@ public record Call(
         long[] offsets = new long[secondaryKey ? cluster.getLayout().getPartitionCount() : 1];
         for (int index = 0; index < offsets.length; index++) {
             // Any other read reflects the client's acknowledged writes anyway.
-            long writtenOffset = mayOmitWrites ? cluster.getWrittenOffset(firstPartition + index) : 0;
+            long writtenOffset = mayOmitWrites ? cluster.getWrittenOffsets().getReadBound(firstPartition + index) : 0;
             offsets[index] = Math.max(writtenOffset, token == null ? 0 : token.getOffset(firstPartition + index));
         }
         return ReadBounds.write(body, options.maxStalenessMillis(), firstPartition, offsets, token);

@@ -17,8 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLongArray;
-import org.jspecify.annotations.Nullable;
 
 /** What callers need to encode requests: the layout, the schema and the offsets of their own writes. Thread-safe. */
 public final class ClusterMetadata {
@@ -35,14 +33,13 @@ public final class ClusterMetadata {
     /** Stays false in a client that has the hash keys, whose requests then need no examination. */
     private volatile boolean encodesClearValues;
 
-    /** By partition; null without read-your-writes. */
-    private final @Nullable AtomicLongArray writtenOffsets;
+    private final WrittenOffsets writtenOffsets;
 
     public ClusterMetadata(ClusterLayout layout, SchemaDescriptor schema, boolean readYourWrites) {
-        this(layout, schema, readYourWrites ? new AtomicLongArray(layout.getPartitionCount()) : null);
+        this(layout, schema, new WrittenOffsets(layout.getPartitionCount(), readYourWrites));
     }
 
-    private ClusterMetadata(ClusterLayout layout, SchemaDescriptor schema, @Nullable AtomicLongArray writtenOffsets) {
+    private ClusterMetadata(ClusterLayout layout, SchemaDescriptor schema, WrittenOffsets writtenOffsets) {
         this.layout = layout;
         this.schema = schema;
         encodingSchema = schema;
@@ -149,13 +146,11 @@ public final class ClusterMetadata {
 
     /** Called on the I/O thread, before the write's future completes. */
     public void recordWrite(Position position) {
-        if (writtenOffsets != null && position.offset() > writtenOffsets.get(position.partition())) {
-            writtenOffsets.setRelease(position.partition(), position.offset());
-        }
+        writtenOffsets.recordWrite(position);
     }
 
-    public long getWrittenOffset(int partition) {
-        return writtenOffsets == null ? 0 : writtenOffsets.get(partition);
+    public WrittenOffsets getWrittenOffsets() {
+        return writtenOffsets;
     }
 
     /** Throws unless the sender of {@code welcome} interprets requests as they are encoded here. */

@@ -219,6 +219,7 @@ public final class ConnectionPool implements ConnectionListener {
             return false;
         }
         cluster.requireCompatible(welcome, node.id());
+        cluster.getWrittenOffsets().recordFeatureLevel(welcome.featureLevel());
         cluster = cluster.updateSchema(welcome.schema(), welcome.hashings());
         metadata = cluster;
         if (welcome.shardCount() != getConnections(node.id()).size()) {
@@ -252,6 +253,7 @@ public final class ConnectionPool implements ConnectionListener {
     @Override
     public void onReady(List<PartitionOwner> owners) {
         clientRefusal = null;
+        dispatcher.getRollbackDetector().onConnectionsChanged(Objects.requireNonNull(metadata));
         owners.forEach(this::updateOwner);
         dispatcher.dispatchWaitingRequests();
     }
@@ -270,6 +272,9 @@ public final class ConnectionPool implements ConnectionListener {
     public void onDisconnected(Connection connection) {
         for (PartitionRoute route : routes) {
             route.recordDisconnection(connection);
+        }
+        if (metadata != null) {
+            dispatcher.getRollbackDetector().onConnectionsChanged(metadata);
         }
         dispatcher.onDisconnected(connection);
     }

@@ -40,6 +40,7 @@ public final class Dispatcher {
     private final EventLoop eventLoop;
     private final ConnectionPool pool;
     private final SchemaConfirmer confirmer;
+    private final RollbackDetector rollbackDetector;
     private final InFlightLimit inFlight;
     private final AnswerLabeler labeler;
     private final @Nullable CallObserver observer;
@@ -56,6 +57,7 @@ public final class Dispatcher {
         labeler = options.labeler();
         pool = new ConnectionPool(this, eventLoop, options);
         confirmer = new SchemaConfirmer(this, eventLoop);
+        rollbackDetector = new RollbackDetector(this, eventLoop);
     }
 
     public static VelocityException createClosedError() {
@@ -74,8 +76,12 @@ public final class Dispatcher {
         return pool;
     }
 
+    RollbackDetector getRollbackDetector() {
+        return rollbackDetector;
+    }
+
     public boolean isIdle() {
-        return table.isEmpty();
+        return table.getSize() == rollbackDetector.getRequestCount();
     }
 
     /** See {@link RequestTable#streamUnsynchronized}. */
@@ -207,7 +213,18 @@ public final class Dispatcher {
         });
     }
 
+    /** Sends the writes that have waited for the {@link RollbackDetector}. */
+    void dispatchWrites(int partition) {
+        long nowNanos = MonotonicClock.nanoTime();
+        table.forEach(request -> {
+            if (request.kind == Request.Kind.WRITE && request.partition == partition && request.pendingMask == 0) {
+                dispatch(request, nowNanos);
+            }
+        });
+    }
+
     public void close() {
+        rollbackDetector.close();
         table.forEach(request -> failRequest(request, createClosedError()));
         pool.close();
     }
@@ -230,7 +247,8 @@ public final class Dispatcher {
         } else if (nowNanos >= request.nodeDeadlineNanos
                 || request.kind == Request.Kind.DISCOVERY
                 || request.kind == Request.Kind.CONFIRMATION
-                || request.unconfirmedRefusal != null) {
+                || request.unconfirmedRefusal != null
+                || (request.kind == Request.Kind.WRITE && rollbackDetector.blocksWrite(request))) {
             schedule(request, request.deadlineNanos);
         } else if (request.kind == Request.Kind.OPERATOR) {
             dispatchOperatorRequest(request, nowNanos);

@@ -58,6 +58,10 @@ final class RequestTable {
         return request != null && request.id == id ? request : null;
     }
 
+    int getSize() {
+        return requests.length - freeCount;
+    }
+
     boolean isEmpty() {
         return freeCount == requests.length;
     }
