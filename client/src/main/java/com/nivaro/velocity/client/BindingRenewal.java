@@ -6,7 +6,7 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.input.IdempotencyKeys;
-import com.nivaro.velocity.protocol.request.DecisionRequestBody;
+import com.nivaro.velocity.protocol.frame.DecisionRequestBody;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

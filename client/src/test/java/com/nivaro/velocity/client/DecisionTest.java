@@ -13,7 +13,7 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
-import com.nivaro.velocity.protocol.request.BindingAnswer;
+import com.nivaro.velocity.protocol.frame.BindingAnswer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,7 +3,7 @@ package com.nivaro.velocity.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.protocol.frame.FrameType;
-import com.nivaro.velocity.protocol.request.BindingAnswer;
+import com.nivaro.velocity.protocol.frame.BindingAnswer;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

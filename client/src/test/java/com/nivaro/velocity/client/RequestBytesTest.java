@@ -32,8 +32,10 @@ final class RequestBytesTest extends FakeClusterFixture {
                     .servers("127.0.0.1:" + listener.getLocalPort())
                     .build();
             try (Socket socket = listener.accept()) {
-                assertThat(HEX.formatHex(socket.getInputStream().readNBytes(15)))
-                        .isEqualTo("0b0000000156454c59014300000101");
+                // Later members may follow, which a node of 0.3.0 ignores, so the length prefix is not compared.
+                socket.getInputStream().skipNBytes(Integer.BYTES);
+                assertThat(HEX.formatHex(socket.getInputStream().readNBytes(11)))
+                        .isEqualTo("0156454c59014300000101");
             } finally {
                 connecting.close(Duration.ZERO);
             }

@@ -22,7 +22,7 @@ import com.nivaro.velocity.protocol.frame.Welcome;
 import com.nivaro.velocity.protocol.hashing.HashAlgorithm;
 import com.nivaro.velocity.protocol.hashing.HashKey;
 import com.nivaro.velocity.protocol.hashing.StreamHashing;
-import com.nivaro.velocity.protocol.request.EncodedOutcome;
+import com.nivaro.velocity.protocol.frame.EncodedOutcome;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

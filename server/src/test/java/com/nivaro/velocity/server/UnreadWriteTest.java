@@ -14,7 +14,9 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.ClockFrames;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.RequestHeader;
 import com.nivaro.velocity.protocol.frame.Responses;
+import com.nivaro.velocity.protocol.frame.UnroutedRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
@@ -66,11 +68,14 @@ class UnreadWriteTest {
                 assertThat(FrameType.read(clock)).isEqualTo(FrameType.CLOCK);
                 long expiredNanos = clock.readLong() - TimeUnit.MINUTES.toNanos(1);
 
-                assertThat(sendAppend(socket, expiredNanos, "late", card))
-                        .isEqualTo(ErrorCode.OVERLOADED.getWireCode());
+                for (int partition : new int[] {0, UnroutedRequest.ANY_REPLICA}) {
+                    assertThat(sendAppend(socket, expiredNanos, partition, "late", card))
+                            .as("the status for partition=%s", partition)
+                            .isEqualTo(ErrorCode.OVERLOADED.getWireCode());
+                }
                 InProcessCluster.waitUntil(
                         "a current write is accepted on the same connection",
-                        () -> sendAppend(socket, MonotonicClock.nanoTime(), "current", card) == Responses.STATUS_OK);
+                        () -> sendAppend(socket, MonotonicClock.nanoTime(), 0, "current", card) == Responses.STATUS_OK);
 
                 assertThat(client.append("charges", Event.withId("late").with("card", card))
                                 .isDuplicate())
@@ -80,11 +85,12 @@ class UnreadWriteTest {
     }
 
     /** Returns the status of the response. */
-    private static int sendAppend(Socket socket, long sendNanos, String eventId, String card) {
+    private static int sendAppend(Socket socket, long sendNanos, int partition, String eventId, String card) {
         ByteWriter output = new ByteWriter();
         ClockFrames.writeFrame(output, sendNanos);
         try {
-            socket.getOutputStream().write(writeAppend(output, eventId, card).toByteArray());
+            socket.getOutputStream()
+                    .write(writeAppend(output, partition, eventId, card).toByteArray());
             ByteReader frame = RawConnection.readFrame(socket);
             while (FrameType.read(frame) != FrameType.RESPONSE) {
                 frame = RawConnection.readFrame(socket);
@@ -129,22 +135,16 @@ class UnreadWriteTest {
     private static ByteWriter encodeRequests(String eventId, String card) {
         ByteWriter output = RawConnection.createClientHello();
         for (int index = 0; index < STATUS_REQUEST_COUNT; index++) {
-            output.endLengthPrefix(beginRequest(output, FrameType.STATUS));
+            output.endLengthPrefix(RequestHeader.beginRequest(output, FrameType.STATUS, 1, 0, TIMEOUT_MILLIS));
         }
-        return writeAppend(output, eventId, card);
+        return writeAppend(output, 0, eventId, card);
     }
 
-    private static ByteWriter writeAppend(ByteWriter output, String eventId, String card) {
-        int prefixOffset = beginRequest(output, FrameType.APPEND);
+    private static ByteWriter writeAppend(ByteWriter output, int partition, String eventId, String card) {
+        int prefixOffset = RequestHeader.beginRequest(output, FrameType.APPEND, 1, partition, TIMEOUT_MILLIS);
         PackedText.write(output.writeVarLong(0).writeByte(0), eventId);
         PackedText.write(output, card);
         output.endLengthPrefix(prefixOffset);
         return output;
-    }
-
-    private static int beginRequest(ByteWriter output, FrameType type) {
-        int prefixOffset = type.beginFrame(output);
-        output.writeVarLong(1).writeVarLong(0).writeVarLong(TIMEOUT_MILLIS);
-        return prefixOffset;
     }
 }

@@ -3,7 +3,7 @@ package com.nivaro.velocity.processor.apply;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import com.nivaro.velocity.protocol.request.DecisionAnswer;
+import com.nivaro.velocity.protocol.frame.DecisionAnswer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

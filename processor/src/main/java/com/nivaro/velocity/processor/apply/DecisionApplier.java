@@ -22,7 +22,7 @@ import com.nivaro.velocity.processor.state.RecentRecords;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import com.nivaro.velocity.protocol.request.DecisionAnswer;
+import com.nivaro.velocity.protocol.frame.DecisionAnswer;
 import org.jspecify.annotations.Nullable;
 
 /**

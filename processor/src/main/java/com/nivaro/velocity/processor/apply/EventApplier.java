@@ -13,7 +13,7 @@ import com.nivaro.velocity.processor.state.RecentRecords;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import com.nivaro.velocity.protocol.request.AppendAnswer;
+import com.nivaro.velocity.protocol.frame.AppendAnswer;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the new events and the duplicates of one stream, in one version of the schema. It allocates nothing per event. */

@@ -9,8 +9,8 @@ import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import com.nivaro.velocity.protocol.request.BindingAnswer;
-import com.nivaro.velocity.protocol.request.DecisionAnswer;
+import com.nivaro.velocity.protocol.frame.BindingAnswer;
+import com.nivaro.velocity.protocol.frame.DecisionAnswer;
 import org.jspecify.annotations.Nullable;
 
 /** The commands that answer a client's write, other than a new event. */

@@ -2,7 +2,7 @@ package com.nivaro.velocity.processor.format;
 
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import com.nivaro.velocity.protocol.request.AppendBody;
+import com.nivaro.velocity.protocol.frame.AppendBody;
 
 /**
  * The body of a {@link CommandType#APPEND}, and a reusable view of its time and flags. The body is the event's record

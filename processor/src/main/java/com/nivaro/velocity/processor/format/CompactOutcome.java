@@ -2,7 +2,7 @@ package com.nivaro.velocity.processor.format;
 
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import com.nivaro.velocity.protocol.request.EncodedOutcome;
+import com.nivaro.velocity.protocol.frame.EncodedOutcome;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -4,7 +4,7 @@ import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.Hashes;
-import com.nivaro.velocity.protocol.request.DecisionRequestBody;
+import com.nivaro.velocity.protocol.frame.DecisionRequestBody;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 

@@ -15,7 +15,7 @@ import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import com.nivaro.velocity.protocol.request.DecisionAnswer;
+import com.nivaro.velocity.protocol.frame.DecisionAnswer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -15,7 +15,7 @@ import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
-import com.nivaro.velocity.protocol.request.AppendBody;
+import com.nivaro.velocity.protocol.frame.AppendBody;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;

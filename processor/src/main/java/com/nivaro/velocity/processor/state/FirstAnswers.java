@@ -9,7 +9,7 @@ import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import com.nivaro.velocity.protocol.request.AppendAnswer;
+import com.nivaro.velocity.protocol.frame.AppendAnswer;
 import org.jspecify.annotations.Nullable;
 
 /**

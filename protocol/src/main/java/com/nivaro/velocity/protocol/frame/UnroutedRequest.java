@@ -7,8 +7,6 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
-import com.nivaro.velocity.protocol.request.AppendBody;
-import com.nivaro.velocity.protocol.request.DecisionRequestBody;
 import java.util.List;
 
 /**

@@ -1,4 +1,4 @@
-package com.nivaro.velocity.protocol.request;
+package com.nivaro.velocity.protocol.frame;
 
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.codec.ByteReader;

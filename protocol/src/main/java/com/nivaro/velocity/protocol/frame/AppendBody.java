@@ -1,11 +1,10 @@
-package com.nivaro.velocity.protocol.request;
+package com.nivaro.velocity.protocol.frame;
 
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import com.nivaro.velocity.protocol.frame.RequestFlags;
 
 /**
  * The body of an {@code APPEND}: its encoder, and a reusable view of one body that allocates nothing. The view checks the
