@@ -15,4 +15,4 @@
 
 A write can also wait in its sender while a healthy node executes a slow request of the same pipeline. That node sees the same bytes at the same times as from a caller that sends each request when
 the queue has space for it, so any charge would refuse that caller's timely writes, which was [a bug before](steady-pipeline-refused.md). The same holds for a wait in a proxy or beyond the limits above.
-`HttpProtocolTest.refusesAWriteThatWaitedInItsSenderForASlowRequest` is expected to fail.
+The caller has an unknown outcome, which may still take effect, and does so at most once. Since 0.4.0 the manual states this as a limit. `HttpProtocolTest.refusesAWriteThatWaitedInItsSenderForASlowRequest`, which was expected to fail, is deleted.

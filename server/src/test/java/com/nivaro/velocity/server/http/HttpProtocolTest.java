@@ -3,7 +3,6 @@ package com.nivaro.velocity.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.config.SecurityConfig;
 import com.nivaro.velocity.server.metrics.MetricsRegistry;
@@ -17,7 +16,6 @@ import java.net.ServerSocket;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
@@ -257,37 +255,6 @@ class HttpProtocolTest {
         http.send(LONG_WRITE);
 
         assertThat(http.readResponse().status()).isEqualTo(503);
-    }
-
-    /**
-     * The first read is executed for longer than the write's timeout, and the others fill the receive buffer. The
-     * pipelines differ in length, because the node misses the wait only if it empties the socket before the write arrives.
-     */
-    @Test
-    @ExpectedToFail(message = "the statuses of writes that waited in their senders")
-    void refusesAWriteThatWaitedInItsSenderForASlowRequest() throws IOException {
-        String slowRead = RawHttpConnection.formatRequest("GET", "/v1/streams/s/keys/card/c?timeout_ms=2200", "");
-        Map<Integer, RawHttpConnection> connectionByReadCount = new HashMap<>();
-        List<Integer> statuses = new ArrayList<>();
-        try {
-            for (int readCount = 4; readCount <= 12; readCount++) {
-                var connection = new RawHttpConnection(gateway.getAddress().getPort());
-                connectionByReadCount.put(readCount, connection);
-                connection.send(slowRead + LARGE_READ.repeat(readCount) + LONG_WRITE);
-            }
-            for (Map.Entry<Integer, RawHttpConnection> entry : connectionByReadCount.entrySet()) {
-                readResponses(entry.getValue(), entry.getKey() + 1);
-                statuses.add(entry.getValue().readResponse().status());
-            }
-        } finally {
-            for (RawHttpConnection connection : connectionByReadCount.values()) {
-                connection.close();
-            }
-        }
-
-        assertThat(statuses)
-                .as("the statuses of writes that waited in their senders")
-                .containsOnly(429);
     }
 
     private static void readResponses(RawHttpConnection connection, int responseCount) throws IOException {
