@@ -2,14 +2,19 @@ package com.nivaro.velocity.cli;
 
 import static com.nivaro.velocity.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.DecisionResult;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -86,6 +91,42 @@ class DailyLimitTest {
         assertThat(runCommand(append, directory).getOutput()).contains("declined", "daily_limit_exceeded");
         assertThat(runCommand(append + " --parameter unknown=1", directory).getError())
                 .contains("unknown parameter");
+    }
+
+    @Test
+    void importsRecordedOutcomesWithoutCheckingTheLimit() throws IOException {
+        runCommand("cluster start --shards 1 --schema ../examples/fraud-rules.yaml", directory)
+                .getOutput();
+        Path file = Files.writeString(directory.resolve("lost.csv"), """
+                id,time,card,merchant,amount,recorded_outcome
+                above,TIME,c1,m,900000,approved
+                below,TIME,c1,m,5,daily_limit_exceeded
+                misspelled,TIME,c1,m,5,aproved
+                empty,TIME,c1,m,5,
+                """.replace(
+                        "TIME",
+                        Instant.now()
+                                .minus(Duration.ofDays(2))
+                                .truncatedTo(ChronoUnit.SECONDS)
+                                .toString()));
+        String command = "import transactions " + file + " --recorded-outcomes";
+        assertThat(runCommand(command, directory).getError()).contains("needs --decision");
+
+        assertThat(runCommand(command + " --decision authorize --json", directory)
+                        .output())
+                .contains("recorded reason is not one of", "recorded_outcome is required");
+
+        try (VelocityClient client = VelocityClient.builder()
+                .servers(new LocalCluster(directory).getServers())
+                .timeout(Duration.ofSeconds(60))
+                .connect()) {
+            assertThat(client.readOutcomes(STREAM, null).outcomes())
+                    .extracting(
+                            DecisionResult::eventId,
+                            DecisionResult::approved,
+                            outcome -> outcome.values().get("declined"))
+                    .containsExactlyInAnyOrder(tuple("above", true, false), tuple("below", false, true));
+        }
     }
 
     private static void checkSerialOrder(List<DecisionResult> outcomes) {

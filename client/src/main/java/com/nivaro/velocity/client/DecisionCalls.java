@@ -15,12 +15,12 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
-import com.nivaro.velocity.protocol.frame.FrameType;
-import com.nivaro.velocity.protocol.input.IdempotencyKeys;
 import com.nivaro.velocity.protocol.frame.AppendBody;
 import com.nivaro.velocity.protocol.frame.DecisionAnswer;
 import com.nivaro.velocity.protocol.frame.DecisionRequestBody;
 import com.nivaro.velocity.protocol.frame.EncodedOutcome;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.input.IdempotencyKeys;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -62,7 +62,7 @@ final class DecisionCalls {
         String unquotedKey = IdempotencyKeys.removeQuotes(givenKey);
         EncodedDecision unquoted = encodeDecision(call, stream, request, unquotedKey);
         // Which other spelling is sent depends on the cluster's history, so its size must not refuse a retry.
-        EventCalls.requireSize(unquoted.body, "decision request");
+        EventCalls.requireSize(unquoted.body.getSize(), "decision request");
         if (!needsLookup(stream, givenKey)) {
             return submitDecision(call, stream, unquoted, unquoted);
         }

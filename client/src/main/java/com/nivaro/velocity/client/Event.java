@@ -14,8 +14,11 @@ public final class Event {
     private final @Nullable FieldValue fields;
     private final @Nullable Guard guard;
 
-    /** The decision that guards the append, and its parameters. */
-    record Guard(String decision, @Nullable FieldValue parameters) {}
+    /** The decision that guards the append. A {@code recordedReason} is empty for an approval, and null if the decision runs. */
+    record Guard(
+            String decision,
+            @Nullable FieldValue parameters,
+            @Nullable String recordedReason) {}
 
     private Event(String id, boolean hasTime, long timeMillis, @Nullable FieldValue fields, @Nullable Guard guard) {
         this.guard = guard;
@@ -55,7 +58,13 @@ public final class Event {
     public Event withDecision(String decision) {
         Objects.requireNonNull(decision, "decision");
         return new Event(
-                id, hasTime, timeMillis, fields, new Guard(decision, guard == null ? null : guard.parameters()));
+                id,
+                hasTime,
+                timeMillis,
+                fields,
+                guard == null
+                        ? new Guard(decision, null, null)
+                        : new Guard(decision, guard.parameters(), guard.recordedReason()));
     }
 
     /** Sets a parameter of the decision, which must have been named. */
@@ -69,6 +78,22 @@ public final class Event {
 
     public Event withParameter(String parameterName, boolean value) {
         return withParameters(FieldValue.of(parameterName, value, requireGuard().parameters()));
+    }
+
+    /**
+     * Stores the event as approved by its decision, which must have been named, without a check of the decision's conditions. This
+     * repeats an approval that a restore has lost. It needs the role {@code admin} on all streams.
+     */
+    public Event withRecordedApproval() {
+        return withRecordedReason("");
+    }
+
+    /** Like {@link #withRecordedApproval}, for a decline. {@code reason} must be one that the decision can give. */
+    public Event withRecordedDecline(String reason) {
+        if (reason.isEmpty()) {
+            throw new VelocityException(ErrorCode.INVALID_INPUT, "the reason of a recorded decline must not be empty");
+        }
+        return withRecordedReason(reason);
     }
 
     public String getId() {
@@ -93,15 +118,29 @@ public final class Event {
         return guard;
     }
 
+    boolean hasRecordedOutcome() {
+        return guard != null && guard.recordedReason() != null;
+    }
+
+    private Event withRecordedReason(String reason) {
+        Guard named = requireGuard();
+        return new Event(id, hasTime, timeMillis, fields, new Guard(named.decision(), named.parameters(), reason));
+    }
+
     private Guard requireGuard() {
         if (guard == null) {
-            throw new VelocityException(ErrorCode.INVALID_INPUT, "an append with parameters must name a decision");
+            throw new VelocityException(
+                    ErrorCode.INVALID_INPUT, "an append with parameters or a recorded outcome must name a decision");
         }
         return guard;
     }
 
     private Event withParameters(FieldValue parameters) {
         return new Event(
-                id, hasTime, timeMillis, fields, new Guard(requireGuard().decision(), parameters));
+                id,
+                hasTime,
+                timeMillis,
+                fields,
+                new Guard(requireGuard().decision(), parameters, requireGuard().recordedReason()));
     }
 }

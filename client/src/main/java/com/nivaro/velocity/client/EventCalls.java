@@ -1,22 +1,25 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.client.admin.MetadataCalls;
 import com.nivaro.velocity.client.internal.call.Call;
 import com.nivaro.velocity.client.internal.codec.ClusterMetadata;
 import com.nivaro.velocity.client.internal.codec.FieldCodec;
 import com.nivaro.velocity.client.internal.codec.FieldValue;
 import com.nivaro.velocity.client.internal.codec.ReadHeader;
 import com.nivaro.velocity.client.internal.codec.StreamCodec;
+import com.nivaro.velocity.client.internal.routing.Request;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.AppendAnswer;
+import com.nivaro.velocity.protocol.frame.AppendBody;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.RequestFlags;
 import com.nivaro.velocity.protocol.input.PlausibleTimes;
-import com.nivaro.velocity.protocol.frame.AppendAnswer;
-import com.nivaro.velocity.protocol.frame.AppendBody;
+import com.nivaro.velocity.protocol.upgrade.Feature;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,6 +52,11 @@ final class EventCalls {
         }
         long time = event.hasTime() ? event.getTimeMillis() : AppendBody.NO_TIME;
         ByteWriter body = new ByteWriter(TYPICAL_APPEND_BYTES);
+        String recordedReason = guard == null ? null : guard.recordedReason();
+        if (recordedReason != null) {
+            AppendBody.writeRecordedReason(body, recordedReason);
+        }
+        int bodyOffset = body.getSize();
         AppendBody.beginBody(body, stream.getId(), time, options.excludeCurrent(), guard != null);
         FieldCodec.writeKey(body, "id", event.getId());
         int keyOffset = body.getSize();
@@ -59,28 +67,31 @@ final class EventCalls {
             DecisionCalls.writeGuard(body, stream, guard);
         }
         fields.writeValues(body, values);
-        requireSize(body, "event");
-        CompletableFuture<AppendResult> appended =
-                call.submitWrite(FrameType.APPEND, keyPartition, body, (answer, partition, nodeId) -> {
-                    DecisionResult decision =
-                            guard == null ? null : DecisionCalls.readDecisionAnswer(cluster, stream, answer, partition);
-                    AppendAnswer head = AppendAnswer.read(answer, partition);
-                    Position position = head.position();
-                    long asOf = head.asOf();
-                    Position originalPosition = head.originalPosition();
-                    Aggregates aggregates =
-                            Aggregates.readOfAppend(answer, stream.getAggregateNames(0), stream.getHasher());
-                    cluster.recordWrite(position);
-                    return new AppendResult(
-                            aggregates,
-                            asOf,
-                            position,
-                            originalPosition,
-                            Map.of(),
-                            List.of(),
-                            decision,
-                            cluster.getClusterId());
-                });
+        requireSize(body.getSize() - bodyOffset, "event");
+        Request.Decoder<AppendResult> decoder = (answer, partition, nodeId) -> {
+            DecisionResult decision =
+                    guard == null ? null : DecisionCalls.readDecisionAnswer(cluster, stream, answer, partition);
+            AppendAnswer head = AppendAnswer.read(answer, partition);
+            Position position = head.position();
+            long asOf = head.asOf();
+            Position originalPosition = head.originalPosition();
+            Aggregates aggregates = Aggregates.readOfAppend(answer, stream.getAggregateNames(0), stream.getHasher());
+            cluster.recordWrite(position);
+            return new AppendResult(
+                    aggregates,
+                    asOf,
+                    position,
+                    originalPosition,
+                    Map.of(),
+                    List.of(),
+                    decision,
+                    cluster.getClusterId());
+        };
+        CompletableFuture<AppendResult> appended = recordedReason == null
+                ? call.submitWrite(FrameType.APPEND, keyPartition, body, decoder)
+                : MetadataCalls.requireFeature(call, Feature.RECORDED_OUTCOMES)
+                        .thenCompose(ignored ->
+                                call.submitWrite(FrameType.APPEND_WITH_OUTCOME, keyPartition, body, decoder));
         return include.isEmpty()
                 ? appended
                 : appended.thenCompose(
@@ -164,12 +175,12 @@ final class EventCalls {
                 });
     }
 
-    static void requireSize(ByteWriter body, String description) {
-        if (body.getSize() > Limits.MAX_EVENT_BYTES) {
+    static void requireSize(int byteCount, String description) {
+        if (byteCount > Limits.MAX_EVENT_BYTES) {
             throw new VelocityException(
                     ErrorCode.TOO_LARGE,
                     "the %s has %s bytes, above the limit of %s"
-                            .formatted(description, body.getSize(), Limits.MAX_EVENT_BYTES));
+                            .formatted(description, byteCount, Limits.MAX_EVENT_BYTES));
         }
     }
 

@@ -70,7 +70,7 @@ public final class VelocityClient implements AutoCloseable {
         return calls.startCall(
                 "append",
                 options.timeout(),
-                /* isSingleRequest= */ options.include().isEmpty(),
+                /* isSingleRequest= */ options.include().isEmpty() && !event.hasRecordedOutcome(),
                 call -> EventCalls.append(call, stream, event, options, admission));
     }
 

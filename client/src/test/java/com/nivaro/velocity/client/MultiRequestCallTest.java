@@ -2,8 +2,8 @@ package com.nivaro.velocity.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.BindingAnswer;
+import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

@@ -185,8 +185,8 @@ public final class AppendPipeline<T> {
                 && String.valueOf(failure.getMessage()).startsWith(LATE_EVENT_PREFIX)) {
             throw new VelocityException(
                     code,
-                    ("%s: %s. To store late events unchecked, run the command without --decision until it has passed them,"
-                                    + " which needs a stream without required_decision; to reject them, add --reject-late")
+                    ("%s: %s. To reject late events, add --reject-late. An administrator can then store them with"
+                                    + " `velocity import --decision NAME --recorded-outcomes`")
                             .formatted(lateSourceFormatter.apply(append.source), failure.getMessage()));
         }
         String remedy = code == ErrorCode.INVALID_INPUT ? findCommonRemedy(String.valueOf(failure.getMessage())) : null;

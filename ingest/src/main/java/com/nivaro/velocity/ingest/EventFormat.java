@@ -22,6 +22,11 @@ public final class EventFormat {
 
     private static final int FIRST_FIELD_COLUMN = 2;
 
+    /** The optional last column. It holds {@link #APPROVED}, or the reason of a decline. */
+    private static final Field OUTCOME_FIELD = new Field("recorded_outcome", FieldType.STRING, true, false);
+
+    private static final String APPROVED = "approved";
+
     private final SchemaDescriptor schema;
     private final SchemaDescriptor.Stream stream;
     private final Field[] columns;
@@ -31,6 +36,7 @@ public final class EventFormat {
     private final @Nullable String decision;
     private final List<String> candidateGuards;
     private final boolean rejectsLateEvents;
+    private final boolean hasRecordedOutcomes;
 
     /** {@code decision} guards every event, unless it is null. */
     public EventFormat(SchemaDescriptor schema, String streamName, ValueFormat valueFormat, @Nullable String decision) {
@@ -43,6 +49,17 @@ public final class EventFormat {
             ValueFormat valueFormat,
             @Nullable String decision,
             boolean rejectsLateEvents) {
+        this(schema, streamName, valueFormat, decision, rejectsLateEvents, false);
+    }
+
+    private EventFormat(
+            SchemaDescriptor schema,
+            String streamName,
+            ValueFormat valueFormat,
+            @Nullable String decision,
+            boolean rejectsLateEvents,
+            boolean hasRecordedOutcomes) {
+        this.hasRecordedOutcomes = hasRecordedOutcomes;
         this.rejectsLateEvents = rejectsLateEvents;
         this.valueFormat = valueFormat;
         this.decision = decision;
@@ -52,7 +69,9 @@ public final class EventFormat {
                         Stream.of(
                                 new Field("id", FieldType.STRING, true, false),
                                 new Field("time", FieldType.TIMESTAMP, false, false)),
-                        stream.fields().stream().filter(field -> !field.mutable()))
+                        Stream.concat(
+                                stream.fields().stream().filter(field -> !field.mutable()),
+                                Stream.of(OUTCOME_FIELD).filter(_ -> hasRecordedOutcomes)))
                 .toArray(Field[]::new);
         columnNames = Stream.of(columns).map(Field::name).toList();
         candidateGuards = stream.decisions().stream()
@@ -97,7 +116,21 @@ public final class EventFormat {
     public EventFormat withSchema(SchemaDescriptor newSchema) {
         return newSchema.getWireVersion() <= schema.getWireVersion()
                 ? this
-                : new EventFormat(newSchema, stream.name(), valueFormat, decision, rejectsLateEvents);
+                : new EventFormat(
+                        newSchema, stream.name(), valueFormat, decision, rejectsLateEvents, hasRecordedOutcomes);
+    }
+
+    /** Returns a format whose rows also have the recorded outcome of the decision, which then checks no condition. */
+    public EventFormat withRecordedOutcomes() {
+        if (decision == null) {
+            throw new IllegalArgumentException("--recorded-outcomes needs --decision");
+        }
+        if (columnNames.contains(OUTCOME_FIELD.name())) {
+            throw new IllegalArgumentException(
+                    "--recorded-outcomes needs the column name '%s', which is a field of stream %s"
+                            .formatted(OUTCOME_FIELD.name(), stream.name()));
+        }
+        return new EventFormat(schema, stream.name(), valueFormat, decision, rejectsLateEvents, true);
     }
 
     public long getSchemaVersion() {
@@ -197,10 +230,21 @@ public final class EventFormat {
         }
         Event event =
                 values[TIME_COLUMN] instanceof Long time ? Event.withId(id).withTime(time) : Event.withId(id);
-        for (int column = FIRST_FIELD_COLUMN; column < values.length; column++) {
+        int endColumn = values.length - (hasRecordedOutcomes ? 1 : 0);
+        for (int column = FIRST_FIELD_COLUMN; column < endColumn; column++) {
             event = addValue(event, columns[column].name(), values[column]);
         }
-        return decision == null ? event : event.withDecision(decision);
+        if (decision == null) {
+            return event;
+        }
+        event = event.withDecision(decision);
+        if (!hasRecordedOutcomes) {
+            return event;
+        }
+        if (!(values[endColumn] instanceof String outcome)) {
+            throw createInputError(OUTCOME_FIELD.name() + " is required");
+        }
+        return outcome.equals(APPROVED) ? event.withRecordedApproval() : event.withRecordedDecline(outcome);
     }
 
     /** {@code value} is a result of {@link ValueFormat#parseValue}. */

@@ -103,6 +103,7 @@ public final class PartitionState implements AutoCloseable {
         }
         return switch (type) {
             case APPEND -> validator.prepareAppend(body);
+            case APPEND_WITH_OUTCOME -> validator.prepareAppendWithOutcome(body);
             case BIND -> validator.prepareBinding(body);
             case DECIDE -> validator.prepareDecision(0, body);
             case CHECKED_DECIDE -> validator.prepareDecision(body.readVarLong(), body);

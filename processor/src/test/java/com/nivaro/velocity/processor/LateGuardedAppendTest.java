@@ -2,7 +2,6 @@ package com.nivaro.velocity.processor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.processor.aggregate.EvaluationRules;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.window.Lateness;
@@ -117,20 +116,6 @@ class LateGuardedAppendTest {
 
         assertThat(authorizeCharge(START_TIME + 339_999, START_TIME + 400_000)).isEqualTo(REFUSED);
         assertThat(authorizeCharge(START_TIME + 340_000, START_TIME + 400_000)).isEmpty();
-    }
-
-    /** See {@code journal/bugs/clocks/guarded-appends-after-an-outage.md}. */
-    @Test
-    @ExpectedToFail(message = "the repeated charge")
-    void decidesAChargeThatIsRepeatedHalfAnHourAfterItWasLost() {
-        activateRules(START_TIME);
-        assertThat(authorizeCharge(START_TIME, START_TIME)).isEmpty();
-        long restoreTime = START_TIME + 1_800_000;
-        assertThat(authorizeCharge(restoreTime, restoreTime)).isEmpty();
-
-        assertThat(authorizeCharge(START_TIME + 25_000, restoreTime))
-                .as("the repeated charge")
-                .isEmpty();
     }
 
     @Test

@@ -7,6 +7,7 @@ import com.nivaro.velocity.ingest.IngestCounts;
 import com.nivaro.velocity.ingest.RetryPolicy;
 import com.nivaro.velocity.ingest.file.FileImporter;
 import com.nivaro.velocity.ingest.file.ImportOptions;
+import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -53,6 +54,12 @@ public final class ImportCommand extends ClientCommand {
     @Option(names = "--ignore-unknown-columns", description = "Skip the columns that are not id, time or a field.")
     private boolean ignoresUnknownColumns;
 
+    @Option(
+            names = "--recorded-outcomes",
+            description =
+                    "Store each row with the outcome of --decision in its column recorded_outcome. Needs the role admin.")
+    private boolean hasRecordedOutcomes;
+
     @Option(names = "--encoding", paramLabel = "CHARSET", description = "Without a byte-order mark (default: UTF-8).")
     private Charset encoding = StandardCharsets.UTF_8;
 
@@ -79,7 +86,7 @@ public final class ImportCommand extends ClientCommand {
     protected Output sendRequests(VelocityClient client) {
         ConfirmedSchema schema = new ConfirmedSchema(client, getTimeout());
         RetryPolicy retries = new RetryPolicy(System.err::println);
-        EventFormat format = ingest.createFormat(schema.waitForSchema(retries));
+        EventFormat format = createFormat(schema.waitForSchema(retries));
         boolean isStandardInput = file.toString().equals("-");
         if (Files.isDirectory(file)) {
             throw new IllegalArgumentException(file + " is a directory");
@@ -109,6 +116,11 @@ public final class ImportCommand extends ClientCommand {
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
+    }
+
+    private EventFormat createFormat(SchemaDescriptor schema) {
+        EventFormat format = ingest.createFormat(schema);
+        return hasRecordedOutcomes ? format.withRecordedOutcomes() : format;
     }
 
     /** A row that was written after a field was added thus keeps that field, also if this client was cut off. */

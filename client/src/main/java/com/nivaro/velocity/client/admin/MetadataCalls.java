@@ -3,6 +3,7 @@ package com.nivaro.velocity.client.admin;
 import static com.nivaro.velocity.protocol.ClusterLayout.METADATA_PARTITION;
 
 import com.nivaro.velocity.client.internal.call.Call;
+import com.nivaro.velocity.client.internal.codec.WrittenOffsets;
 import com.nivaro.velocity.client.internal.routing.Request;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataCommand;
@@ -12,6 +13,7 @@ import com.nivaro.velocity.protocol.SourceRegistration;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.upgrade.Feature;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -49,6 +51,27 @@ public final class MetadataCalls {
                         failure instanceof VelocityException refusal && refusal.getCode() == ErrorCode.INVALID_INPUT
                                 ? CompletableFuture.completedFuture(value)
                                 : CompletableFuture.failedFuture(failure));
+    }
+
+    /**
+     * Fails with {@link ErrorCode#INCOMPATIBLE} unless {@code feature} is active. It precedes a request of that feature, on which a
+     * node of the previous release would close the connection. Only a positive answer is remembered.
+     */
+    public static CompletableFuture<Void> requireFeature(Call call, Feature feature) {
+        WrittenOffsets offsets = call.cluster().getWrittenOffsets();
+        if (offsets.isKnownActive(feature)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return readMetadata(call).thenAccept(state -> {
+            int level = state.featureLevels().activeLevel();
+            offsets.recordFeatureLevel(level);
+            if (level < feature.getLevel()) {
+                throw new VelocityException(
+                        ErrorCode.INCOMPATIBLE,
+                        "the request needs feature level=%s, but the cluster has level=%s; upgrade its nodes and run `velocity upgrade finalize`"
+                                .formatted(feature.getLevel(), level));
+            }
+        });
     }
 
     private static VelocityException describeMissingLeader(Call call, VelocityException cause) {

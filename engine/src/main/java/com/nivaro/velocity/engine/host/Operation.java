@@ -17,7 +17,7 @@ public enum Operation {
 
     public static Operation fromFrameType(FrameType type) {
         return switch (type) {
-            case APPEND -> APPEND;
+            case APPEND, APPEND_WITH_OUTCOME -> APPEND;
             case BIND -> BIND;
             case DECIDE, CHECKED_DECIDE -> DECIDE;
             case READ_AGGREGATES -> READ_AGGREGATES;

@@ -34,6 +34,9 @@ public class DecisionApplier {
             "time is before the current window of an aggregate that the decision"
                     + " reads, or further behind the cluster time than its sliding window allows, so the event cannot be checked against its own period";
 
+    private static final String FAILED_UPDATE_MESSAGE =
+            "the recorded outcome cannot be applied, because the decision's update or on_decline fails, or reads an aggregate whose window no longer covers the event";
+
     private final int streamId;
     private final String streamName;
     private final PartitionComponents components;
@@ -97,6 +100,24 @@ public class DecisionApplier {
 
     /** Applies the {@code CommandType#GUARDED_APPEND} from {@code start} to {@code end}; {@code key} is its primary key. */
     void applyGuardedAppend(byte[] payload, int start, int end, WindowOperation key, @Nullable AnswerSink sink) {
+        applyGuard(readGuard(payload, start, end, key), start, key, append, reader, sink);
+    }
+
+    /** Like {@link #applyGuardedAppend}, with the outcome that {@code reason} gives. It is empty for an approval. */
+    public final void applyAppendWithOutcome(
+            byte[] payload, int start, int end, WindowOperation key, String reason, @Nullable AnswerSink sink) {
+        DecisionBody body = readGuard(payload, start, end, key);
+        event.loadFields(payload, reader.getOffset(), reader.getRemaining());
+        Verdict verdict = evaluator.evaluateUpdates(body, reason, append.getTime(), progress.getLogTime());
+        if (!evaluator.isEventTooLate() && verdict.reason().equals(reason)) {
+            applyVerdict(body, verdict, start, key, append, reader, sink);
+        } else if (sink != null) {
+            sink.refuse(ErrorCode.INVALID_INPUT, FAILED_UPDATE_MESSAGE);
+        }
+    }
+
+    /** Loads {@link #append} and {@link #state}, and leaves {@link #reader} at the event's fields. */
+    private DecisionBody readGuard(byte[] payload, int start, int end, WindowOperation key) {
         int recordKeyEnd = key.keyOffset + key.keyLength;
         append.readHeader(
                 reader.wrap(payload, recordKeyEnd, end - recordKeyEnd), progress.getEntryTime(), progress.getLogTime());
@@ -107,7 +128,7 @@ public class DecisionApplier {
         scratch.writeBytes(payload, reader.skipBytes(parametersLength), parametersLength);
         DecisionBody body = DecisionBody.decode(scratch.toByteArray());
         loadState(body, reader);
-        applyGuard(body, start, key, append, reader, sink);
+        return body;
     }
 
     /** The array of {@code fields} has the event's record key from {@code start}, which ends with {@code key}. */
@@ -118,15 +139,25 @@ public class DecisionApplier {
             AppendCommand header,
             ByteReader fields,
             @Nullable AnswerSink sink) {
-        byte[] payload = fields.getArray();
-        event.loadFields(payload, fields.getOffset(), fields.getRemaining());
+        event.loadFields(fields.getArray(), fields.getOffset(), fields.getRemaining());
         Verdict verdict = evaluateDecision(evaluator, body, header.getTime(), progress.getLogTime());
-        if (evaluator.isEventTooLate()) {
-            if (sink != null) {
-                sink.refuse(ErrorCode.INVALID_INPUT, LATE_EVENT_MESSAGE);
-            }
-            return;
+        if (!evaluator.isEventTooLate()) {
+            applyVerdict(body, verdict, start, key, header, fields, sink);
+        } else if (sink != null) {
+            sink.refuse(ErrorCode.INVALID_INPUT, LATE_EVENT_MESSAGE);
         }
+    }
+
+    /** Stores and aggregates the guarded event, whose values are in {@link #event}, and answers its append. */
+    private void applyVerdict(
+            DecisionBody body,
+            Verdict verdict,
+            int start,
+            WindowOperation key,
+            AppendCommand header,
+            ByteReader fields,
+            @Nullable AnswerSink sink) {
+        byte[] payload = fields.getArray();
         byte[] mutableFields = verdict.mutableFields();
         if (mutableFields != null) {
             event.overlayFields(mutableFields, 0, mutableFields.length);

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.command;
 
+import com.nivaro.velocity.processor.aggregate.WindowOperation;
 import com.nivaro.velocity.processor.apply.AnswerSink;
 import com.nivaro.velocity.processor.apply.StreamAppliers;
 import com.nivaro.velocity.processor.format.DecisionBody;
@@ -13,8 +14,18 @@ import com.nivaro.velocity.protocol.frame.BindingAnswer;
 import com.nivaro.velocity.protocol.frame.DecisionAnswer;
 import org.jspecify.annotations.Nullable;
 
-/** The commands that answer a client's write, other than a new event. */
+/** The commands that answer a client's write, other than the new events that {@code EntryApplier} applies. */
 record RequestHandlers(PartitionComponents components, StreamAppliers streams) {
+    void applyAppendWithOutcome(ByteReader body, @Nullable AnswerSink sink) {
+        String reason = body.readString();
+        int start = body.getOffset();
+        int end = start + body.getRemaining();
+        WindowOperation key = new WindowOperation();
+        int streamId = components.windows().decodePrimaryKey(body, key);
+        components.digest().startHashing();
+        streams.getDecisionApplier(streamId).applyAppendWithOutcome(body.getArray(), start, end, key, reason, sink);
+    }
+
     void applyDuplicate(ByteReader body, @Nullable AnswerSink sink) {
         AnswerSink.writeAnswer(sink, answer -> writeDuplicateAnswer(body, answer));
     }

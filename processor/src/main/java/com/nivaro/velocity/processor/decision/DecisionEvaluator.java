@@ -87,21 +87,35 @@ public final class DecisionEvaluator {
      */
     public Verdict evaluateDecision(DecisionBody body, long eventTime, long logTime) {
         usesV010Rules = false;
-        return evaluateRequest(body, eventTime, logTime);
+        return computeVerdict(loadRequest(body, eventTime, logTime));
+    }
+
+    /**
+     * Like {@link #evaluateDecision}, but skips the conditions: it declines with {@code reason} unless that is empty. An
+     * approval whose update fails still becomes a decline.
+     */
+    public Verdict evaluateUpdates(DecisionBody body, String reason, long eventTime, long logTime) {
+        usesV010Rules = false;
+        DecisionDefinition decision = loadRequest(body, eventTime, logTime);
+        try {
+            return reason.isEmpty() ? createApproval(decision) : createDecline(reason, decision);
+        } catch (EvaluationException exception) {
+            return Verdict.decline(exception.reason);
+        }
     }
 
     /** Like {@link #evaluateDecision}, with the result that release 0.1.0 computed. */
     public Verdict evaluateV010Decision(DecisionBody body, long eventTime, long logTime) {
         usesV010Rules = true;
-        return evaluateRequest(body, eventTime, logTime);
+        return computeVerdict(loadRequest(body, eventTime, logTime));
     }
 
-    private Verdict evaluateRequest(DecisionBody body, long eventTime, long logTime) {
+    private DecisionDefinition loadRequest(DecisionBody body, long eventTime, long logTime) {
         DecisionDefinition decision = stream.decisions().get(body.decisionIndex());
         isEventTooLate = false;
         evaluator.setUsesStandardComparisons(rules.isActive() && !usesV010Rules);
         values.loadRequest(body, eventTime, logTime, decision.target() == DecisionTarget.APPEND && !usesV010Rules);
-        return computeVerdict(decision);
+        return decision;
     }
 
     /** Returns the parameters of {@code body} with their defaults, valid until the next call of any method. */
@@ -125,12 +139,16 @@ public final class DecisionEvaluator {
                     return createDecline(requirements.get(index).reason(), decision);
                 }
             }
-            return decision.eventUpdates().isEmpty() && decision.stateUpdates().isEmpty()
-                    ? Verdict.APPROVED
-                    : new Verdict("", updateEvent(decision.eventUpdates()), updateState(decision.stateUpdates()));
+            return createApproval(decision);
         } catch (EvaluationException exception) {
             return createDecline(exception.reason, decision);
         }
+    }
+
+    private Verdict createApproval(DecisionDefinition decision) throws EvaluationException {
+        return decision.eventUpdates().isEmpty() && decision.stateUpdates().isEmpty()
+                ? Verdict.APPROVED
+                : new Verdict("", updateEvent(decision.eventUpdates()), updateState(decision.stateUpdates()));
     }
 
     /** An event that {@code on_decline} fails to mark would look approved, so it is rejected instead. */

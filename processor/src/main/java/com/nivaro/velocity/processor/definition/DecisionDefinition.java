@@ -98,4 +98,13 @@ public record DecisionDefinition(
         return new SchemaDescriptor.Decision(
                 name, parameters.stream().map(FieldDefinition::toDescriptor).toList());
     }
+
+    /** Returns the reasons with which this decision can decline an append. */
+    public List<String> listDeclineReasons() {
+        return Stream.concat(
+                        requirements.stream().map(Requirement::reason),
+                        Stream.of(EXPRESSION_ERROR, COST_LIMIT_EXCEEDED, UPDATE_OUT_OF_RANGE))
+                .distinct()
+                .toList();
+    }
 }

@@ -75,6 +75,12 @@ public enum CommandType {
      */
     GUARDED_APPEND(34, Offset.NEXT, END_WRITES),
 
+    /**
+     * From feature level 3: the {@code string} reason of a recorded outcome, which is empty for an approval, and the body of a
+     * {@link #GUARDED_APPEND}. The reason replaces the decision's conditions.
+     */
+    APPEND_WITH_OUTCOME(36, Offset.NEXT, END_WRITES),
+
     /** A repeated event with a decision: the sized outcome record, then the body of a {@link #DUPLICATE}. */
     GUARDED_DUPLICATE(32, Offset.NEXT, END_WRITES),
 

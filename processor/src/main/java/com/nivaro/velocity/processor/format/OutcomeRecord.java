@@ -4,6 +4,7 @@ import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.EncodedOutcome;
 
 /**
  * The value of an outcome's record and of its feed record: {@code u8} version, then the outcome as on the wire. Its body
@@ -31,6 +32,11 @@ public final class OutcomeRecord {
     /** Returns whether the outcome was decided for the request {@code body}, with either spelling of its key. */
     public static boolean hasBody(byte[] value, DecisionBody body) {
         return body.hasSameRequest(DecisionBody.decode(readSentBody(value)));
+    }
+
+    /** Returns the reason of a decline, which is empty for an approval. */
+    public static String getReason(byte[] value) {
+        return EncodedOutcome.read(openValue(value), 0).reason();
     }
 
     public static long getTime(byte[] value) {

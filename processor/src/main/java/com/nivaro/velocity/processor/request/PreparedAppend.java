@@ -3,7 +3,6 @@ package com.nivaro.velocity.processor.request;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.AppendCommand;
 import com.nivaro.velocity.processor.format.CommandType;
-import com.nivaro.velocity.processor.format.DecisionBody;
 import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
@@ -73,10 +72,10 @@ public record PreparedAppend(
     /**
      * Writes a duplicate or a refusal and returns true, unless the identity is free for this event.
      *
-     * @param guard the decision that the request names, or null
+     * @param guard null unless the request names a decision
      */
     boolean tryWriteRepetition(
-            byte[] @Nullable [] stored, @Nullable DecisionBody guard, long timeMillis, ByteWriter entry) {
+            byte[] @Nullable [] stored, @Nullable PreparedGuardedAppend guard, long timeMillis, ByteWriter entry) {
         if (stored[0] == null) {
             return false;
         }
@@ -127,11 +126,11 @@ public record PreparedAppend(
         return AppendCommand.writeHeader(time, excludesCurrent, entryTime, entry.writeBytes(recordKey));
     }
 
-    private boolean repeatsRequest(EventRecord original, @Nullable DecisionBody guard) {
+    private boolean repeatsRequest(EventRecord original, @Nullable PreparedGuardedAppend guard) {
         byte[] outcome = original.findOutcome(stream.name(), recordKey);
         return time == original.getSentTime()
                 && original.hasFields(fields)
-                && (outcome == null ? guard == null : guard != null && OutcomeRecord.hasBody(outcome, guard));
+                && (outcome == null ? guard == null : guard != null && guard.isAnsweredBy(outcome));
     }
 
     /**

@@ -2,6 +2,7 @@ package com.nivaro.velocity.processor.request;
 
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.DecisionBody;
+import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.format.SizePrefix;
 import com.nivaro.velocity.processor.state.ApplyProgress;
 import com.nivaro.velocity.processor.state.KeyStateUpdates;
@@ -9,9 +10,17 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
-/** An event with a decision. The event's record holds the outcome, so its identity deduplicates both. */
+/**
+ * An event with a decision. The event's record holds the outcome, so its identity deduplicates both.
+ *
+ * @param recordedReason null if the decision's conditions decide; otherwise empty for an approval, or the reason of a decline
+ */
 record PreparedGuardedAppend(
-        PreparedAppend append, DecisionBody body, ApplyProgress progress, DecisionAvailability availability)
+        PreparedAppend append,
+        DecisionBody body,
+        @Nullable String recordedReason,
+        ApplyProgress progress,
+        DecisionAvailability availability)
         implements PreparedWrite {
     @Override
     public byte[][] getRecordKeys() {
@@ -21,6 +30,12 @@ record PreparedGuardedAppend(
         return append.excludesCurrent()
                 ? new byte[][] {append.recordKey(), append.createAnswerKey(), body.createStateKey()}
                 : new byte[][] {append.recordKey(), body.createStateKey()};
+    }
+
+    /** Returns whether {@code outcome}, the record of a stored event's outcome, answers this request. */
+    boolean isAnsweredBy(byte[] outcome) {
+        return OutcomeRecord.hasBody(outcome, body)
+                && (recordedReason == null || recordedReason.equals(OutcomeRecord.getReason(outcome)));
     }
 
     @Override
@@ -40,7 +55,7 @@ record PreparedGuardedAppend(
 
     @Override
     public void writeCommand(byte[] @Nullable [] stored, long timeMillis, ByteWriter entry) {
-        if (append.tryWriteRepetition(stored, body, timeMillis, entry)) {
+        if (append.tryWriteRepetition(stored, this, timeMillis, entry)) {
             return;
         }
         if (availability.tryWriteRefusal(append.stream(), body.decisionIndex(), timeMillis, entry)) {
@@ -48,7 +63,11 @@ record PreparedGuardedAppend(
         }
         String violation = append.findViolation(body.decisionIndex(), timeMillis);
         if (violation == null) {
-            int prefixOffset = CommandType.GUARDED_APPEND.beginCommand(entry);
+            int prefixOffset = (recordedReason == null ? CommandType.GUARDED_APPEND : CommandType.APPEND_WITH_OUTCOME)
+                    .beginCommand(entry);
+            if (recordedReason != null) {
+                entry.writeString(recordedReason);
+            }
             int parametersLength = body.array().length - body.parametersOffset();
             append.writeAppendHeader(timeMillis, entry).writeVarLong(body.decisionIndex());
             entry.writeVarLong(parametersLength).writeBytes(body.array(), body.parametersOffset(), parametersLength);

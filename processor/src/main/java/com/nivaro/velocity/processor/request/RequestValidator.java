@@ -129,7 +129,25 @@ public final class RequestValidator {
                 Arrays.copyOfRange(array, fieldsOffset, body.getOffset()),
                 append.excludesCurrent(),
                 components.progress().getHorizon());
-        return guard == null ? event : new PreparedGuardedAppend(event, guard, components.progress(), availability);
+        return guard == null
+                ? event
+                : new PreparedGuardedAppend(event, guard, null, components.progress(), availability);
+    }
+
+    public PreparedWrite prepareAppendWithOutcome(ByteReader body) {
+        String reason = AppendBody.readRecordedReason(body);
+        if (!(prepareAppend(body) instanceof PreparedGuardedAppend guarded)) {
+            throw createInvalidInput("an append with a recorded outcome must name its decision");
+        }
+        DecisionDefinition decision =
+                guarded.append().stream().decisions().get(guarded.body().decisionIndex());
+        List<String> reasons = decision.listDeclineReasons();
+        // A dropped decision is refused after deduplication, so that a stored outcome still replays.
+        if (!reason.isEmpty() && !decision.isDropped() && !reasons.contains(reason)) {
+            throw createInvalidInput(
+                    "the recorded reason is not one of decision %s, which has %s".formatted(decision.name(), reasons));
+        }
+        return new PreparedGuardedAppend(guarded.append(), guarded.body(), reason, components.progress(), availability);
     }
 
     /** Reads an event's id and primary key, and returns its record key. */

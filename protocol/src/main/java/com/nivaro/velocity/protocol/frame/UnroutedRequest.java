@@ -45,6 +45,8 @@ public final class UnroutedRequest {
         body = new ByteWriter(input.getRemaining() + 32);
         if (type.getKind() == FrameType.Kind.READ) {
             copyReadBounds(input);
+        } else if (type == FrameType.APPEND_WITH_OUTCOME) {
+            AppendBody.writeRecordedReason(body, AppendBody.readRecordedReason(input));
         }
         this.replacer = replacer;
         int streamId = new ByteReader(input.getArray(), input.getOffset(), input.getRemaining()).readVarInt();
@@ -53,7 +55,7 @@ public final class UnroutedRequest {
             body.writeVarLong(input.readVarInt());
         }
         switch (type) {
-            case APPEND -> copyAppend(input);
+            case APPEND, APPEND_WITH_OUTCOME -> copyAppend(input);
             case BIND, DECIDE -> copyDecision(input, type == FrameType.BIND);
             case READ_AGGREGATES -> {
                 SchemaDescriptor.Key key = copyId(input, stream.keys(), "key");

@@ -8,6 +8,9 @@ public enum Feature {
     /** The cluster metadata and the metadata of checkpoints can have tagged sections. */
     TAGGED_SECTIONS(3),
 
+    /** An administrator can append an event with the outcome that its decision had before. */
+    RECORDED_OUTCOMES(3),
+
     /** Partitions record their recent epochs, and skip offsets after a restart, in place of logging a step-down. */
     EPOCH_HISTORY(3),
 

@@ -188,12 +188,18 @@ final class ApiHandler {
         if (clock.hasDifference() && ClockLabels.isGuarded(append.event())) {
             return CompletableFuture.failedFuture(clock.createRefusal());
         }
-        if (!append.include().isEmpty() || !options.include().isEmpty()) {
-            try {
+        boolean includesKeys = !append.include().isEmpty() || !options.include().isEmpty();
+        try {
+            if (includesKeys) {
                 access.authorizeInclude(caller, stream);
-            } catch (VelocityException refusal) {
-                return CompletableFuture.failedFuture(refusal);
             }
+            if (append.hasRecordedOutcome()) {
+                access.authorizeRecordedOutcome(caller, stream);
+            }
+        } catch (VelocityException refusal) {
+            return CompletableFuture.failedFuture(refusal);
+        }
+        if (includesKeys) {
             AppendOptions eventOptions = append.addOptions(options);
             return clock.labelAnswer(charge.chargePartialAnswers(
                     uncountedBytes,

@@ -18,7 +18,7 @@ final class RequestBodies {
     private static final int MAX_INCLUDE_COUNT = 64;
 
     /** An event and what its answer includes. */
-    record Append(Event event, List<String> include, boolean excludeCurrent) {
+    record Append(Event event, List<String> include, boolean excludeCurrent, boolean hasRecordedOutcome) {
         /** Adds the event's own options to those of the query. */
         AppendOptions addOptions(AppendOptions options) {
             if (!include.isEmpty()) {
@@ -37,14 +37,14 @@ final class RequestBodies {
 
     static Append readAppend(StrictJsonReader json) {
         Map<String, Object> members = json.readObject("event", name -> switch (name) {
-            case "id", "decision" -> json.readString(name);
+            case "id", "decision", "outcome", "reason" -> json.readString(name);
             case "time" -> json.readLong(name);
             case "fields", "parameters" -> json.readObject(name, json::readScalar);
             case "include" -> json.readArray(name, MAX_INCLUDE_COUNT, () -> json.readString("include[]"));
             case "exclude_current" -> json.readBoolean(name);
             default ->
                 throw createUnknownMemberError(
-                        name, "id, time, fields, include, exclude_current, decision, parameters");
+                        name, "id, time, fields, include, exclude_current, decision, parameters, outcome, reason");
         });
         Event event = Event.withId(getString(members, "id"));
         if (members.get("time") instanceof Long time) {
@@ -60,11 +60,12 @@ final class RequestBodies {
             };
         }
         return new Append(
-                addDecision(event, members),
+                addRecordedOutcome(addDecision(event, members), members),
                 members.get("include") instanceof List<?> names
                         ? names.stream().map(String.class::cast).toList()
                         : List.of(),
-                members.get("exclude_current") instanceof Boolean flag && flag);
+                members.get("exclude_current") instanceof Boolean flag && flag,
+                members.get("outcome") != null);
     }
 
     static KeyRead readKeyRead(StrictJsonReader json) {
@@ -135,6 +136,18 @@ final class RequestBodies {
             }
         }
         return event;
+    }
+
+    private static Event addRecordedOutcome(Event event, Map<String, Object> members) {
+        Object outcome = members.get("outcome");
+        if ("declined".equals(outcome)) {
+            return event.withRecordedDecline(getString(members, "reason"));
+        }
+        if (members.get("reason") != null || (outcome != null && !outcome.equals("approved"))) {
+            throw StrictJsonReader.createInputError(
+                    "member 'outcome' must be approved without a reason, or declined with one");
+        }
+        return outcome == null ? event : event.withRecordedApproval();
     }
 
     private static String getString(Map<String, Object> members, String name) {

@@ -83,6 +83,9 @@ final class ConnectionClock {
             body.readVarInt();
             return (body.readByte() & RequestFlags.HAS_DECISION) != 0;
         }
-        return type == FrameType.BIND || type.isDecision() || type == FrameType.BACKUP_STEP;
+        return type == FrameType.BIND
+                || type.isDecision()
+                || type == FrameType.APPEND_WITH_OUTCOME
+                || type == FrameType.BACKUP_STEP;
     }
 }

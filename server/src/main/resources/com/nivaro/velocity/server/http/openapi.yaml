@@ -419,6 +419,8 @@ components:
         exclude_current: {type: boolean}
         decision: {type: string, description: "A decision with `target: append` that guards the event."}
         parameters: {$ref: "#/components/schemas/Values"}
+        outcome: {enum: [approved, declined], description: "The recorded outcome of the decision, whose conditions are then skipped. Needs `admin` on `*`."}
+        reason: {type: string, description: Of a recorded decline.}
       additionalProperties: false
       examples:
         - {id: e1, fields: {card: "4000", merchant: m1, amount: 1250}}

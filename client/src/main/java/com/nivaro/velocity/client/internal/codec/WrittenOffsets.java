@@ -3,6 +3,7 @@ package com.nivaro.velocity.client.internal.codec;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.PositionStatus;
 import com.nivaro.velocity.protocol.upgrade.Feature;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /** The highest offset that each partition has acknowledged to this client. Only the I/O thread changes it. */
@@ -13,7 +14,7 @@ public final class WrittenOffsets {
     /** By partition, an offset whose loss no operator has accepted, or 0. A later write must not hide it from reads. */
     private final AtomicLongArray lostOffsets;
 
-    private volatile boolean canCheckPositions;
+    private final AtomicInteger highestFeatureLevel = new AtomicInteger();
 
     WrittenOffsets(int partitionCount, boolean readYourWrites) {
         this.readYourWrites = readYourWrites;
@@ -23,13 +24,16 @@ public final class WrittenOffsets {
 
     /** Returns whether a node has announced a feature level at which all nodes answer {@code READ_POSITION}. */
     public boolean canCheckPositions() {
-        return canCheckPositions;
+        return isKnownActive(Feature.POSITION_CHECKS);
+    }
+
+    /** Returns false also if {@code feature} has been activated since a node last announced its level. */
+    public boolean isKnownActive(Feature feature) {
+        return highestFeatureLevel.get() >= feature.getLevel();
     }
 
     public void recordFeatureLevel(int featureLevel) {
-        if (featureLevel >= Feature.POSITION_CHECKS.getLevel()) {
-            canCheckPositions = true;
-        }
+        highestFeatureLevel.accumulateAndGet(featureLevel, Math::max);
     }
 
     void recordWrite(Position position) {
