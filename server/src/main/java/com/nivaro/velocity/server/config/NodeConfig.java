@@ -5,6 +5,7 @@ import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.input.StrictText;
 import com.nivaro.velocity.protocol.upgrade.FeatureLevels;
 import com.nivaro.velocity.storage.wal.WalOptions;
 import com.sun.management.OperatingSystemMXBean;
@@ -164,7 +165,13 @@ public record NodeConfig(
         try {
             return new Load(LoadSettings.builder().setLabel(sourceName).build()).loadFromString(text);
         } catch (YamlEngineException exception) {
-            throw new ConfigException("%s: invalid YAML: %s".formatted(sourceName, exception.getMessage()), exception);
+            throw new ConfigException(
+                    "%s: invalid YAML: %s%s"
+                            .formatted(
+                                    sourceName,
+                                    String.valueOf(exception.getMessage()).stripTrailing(),
+                                    StrictText.describeNoBreakSpace(text)),
+                    exception);
         }
     }
 

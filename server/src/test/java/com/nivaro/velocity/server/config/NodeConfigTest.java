@@ -112,6 +112,7 @@ final class NodeConfigTest {
             node_id: 1           | partition_count: 3   | duplicate key
             partition_count: 18  | partition_count: 0   | partition_count=0 must be an integer from 1 to 4096
             partition_count: 18  | partition_count: "3" | without quotes or leading zeros
+            partition_count: 18  | partition_count:\u00a03 | has a no-break space
             7c0e1a52-            | x-                   | must be a UUID
             zone: c              | zone: b              | in exactly 3 zones
             zone: c              | region: c            | nodes[2]: unknown key region
