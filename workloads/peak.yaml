@@ -4,6 +4,8 @@
 seed: 1                        # fixes the traffic; event ids and verified keys are new in every run
 rate: 250000                   # authorizations per second, bursts included, with Poisson arrivals
 preload: false                 # first fill the window with backdated authorizations, as fast as the cluster answers
+history_duration: 0s           # before that, send this much older history, without bursts and without a guard,
+history_charges_per_day: 2     # with this many charges per card and day on average
 ramp_up: 5s                    # the rate stays low, then rises, while the JIT compiles; not measured
 warmup: 3s                     # at the full rate; not measured. 5m fills the window without `preload`
 duration: 60s                  # measured
@@ -24,8 +26,10 @@ max_in_flight: 300000          # over all clients; further requests fail as over
 card_count: 40000000
 card_skew: 0.7                 # Zipf exponent; 0 is uniform
 new_card_share: 0              # of authorizations, each on a card that no other event has
+cards_per_account: 1           # an account's cards are verified together
 merchant_count: 2000000
 merchant_skew: 0.7
+merchants_per_card: 0          # if not 0, a card uses only this many, besides the hot ones
 hot_merchant_share: 0.05
 hot_merchant_count: 1          # they divide that share equally
 id_format: uuid                # or long, for 64 hexadecimal digits; or sequential, for a decimal counter
@@ -66,6 +70,7 @@ refund_latency_limit: 50ms
 window: 5m                     # of count_5m and spend_5m in the cluster's schema
 retention: 0s                  # of the stream in the cluster's schema; 0 is none
 verified_rate: 2000            # events per second on sampled cards, and as many on sampled merchants, besides hot keys
+verifies_features: false       # make the call of scorer/workload.yaml, and check every aggregate and limit of the schema
 max_clock_skew: 5s             # between as_of and the generator's clock
 audit_timeout: 120s            # how long the final verification retries while none of its requests succeeds
 audit_read_time: 35s           # then it stops reading refunded charges and the feed, beyond 500,000 of each; 0s: never

@@ -63,7 +63,9 @@ class WorkloadShapesTest {
     }
 
     static Stream<String> listFileNames() {
-        return Stream.of(WORKLOADS.toFile().list()).sorted();
+        return Stream.of(WORKLOADS.toFile().list())
+                .filter(name -> name.endsWith(".yaml"))
+                .sorted();
     }
 
     @ParameterizedTest

@@ -8,15 +8,22 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The durations of options and workload files: {@code 0.5ms}, {@code 60s}, {@code 5m}, {@code 24h}. */
+/** The durations of options and workload files: {@code 0.5ms}, {@code 60s}, {@code 5m}, {@code 24h}, {@code 90d}. */
 public final class Durations {
-    private static final Pattern SYNTAX = Pattern.compile("([0-9]{1,6}(?:\\.[0-9]{1,6})?)(us|ms|s|m|h)");
+    private static final Pattern SYNTAX = Pattern.compile("([0-9]{1,6}(?:\\.[0-9]{1,6})?)(us|ms|s|m|h|d)");
     private static final Map<String, ChronoUnit> UNITS = Map.of(
-            "us", ChronoUnit.MICROS,
-            "ms", ChronoUnit.MILLIS,
-            "s", ChronoUnit.SECONDS,
-            "m", ChronoUnit.MINUTES,
-            "h", ChronoUnit.HOURS);
+            "us",
+            ChronoUnit.MICROS,
+            "ms",
+            ChronoUnit.MILLIS,
+            "s",
+            ChronoUnit.SECONDS,
+            "m",
+            ChronoUnit.MINUTES,
+            "h",
+            ChronoUnit.HOURS,
+            "d",
+            ChronoUnit.DAYS);
 
     private Durations() {}
 

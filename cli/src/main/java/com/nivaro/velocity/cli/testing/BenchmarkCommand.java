@@ -314,7 +314,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
             long endMillis = nowMillis - 1000L * Math.max(0, seconds.getLast().second() - 1 - second.second());
             eventCountByTime.merge(endMillis, second.count(), Long::sum);
         }
-        long expiredMillis = retention.isZero() ? 0 : nowMillis - retention.toMillis();
+        long expiredMillis = retention.isZero() ? Integer.MIN_VALUE : nowMillis - retention.toMillis();
         return run.countPreloadedEvents(expiredMillis)
                 + eventCountByTime.tailMap(expiredMillis, false).values().stream()
                         .mapToLong(Long::longValue)

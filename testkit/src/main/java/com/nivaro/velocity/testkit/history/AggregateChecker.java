@@ -45,8 +45,13 @@ final class AggregateChecker {
         expectedSpends = new AtomicLongArray(answers.getRowCount());
         LongSummaryStatistics times =
                 events.streamRows().parallel().mapToLong(events::getTimeMillis).summaryStatistics();
-        minTimeMillis = times.getCount() == 0 ? 0 : times.getMin();
         maxTimeMillis = times.getCount() == 0 ? 0 : times.getMax();
+        // No answer covers an earlier event, and months of history would need too many slots.
+        long firstEdgeMillis = answers.streamRows()
+                .mapToLong(row -> answers.getAsOfMillis(row) - windowMillis)
+                .min()
+                .orElse(maxTimeMillis);
+        minTimeMillis = Math.min(maxTimeMillis, Math.max(times.getMin(), firstEdgeMillis));
     }
 
     /** Adds the acknowledged events of one partition to the expected values. Thread-safe. */
@@ -85,8 +90,10 @@ final class AggregateChecker {
 
     private void addToSums(int eventRow, long sign, TimeSums counts, TimeSums spends) {
         long timeMillis = events.getTimeMillis(eventRow);
-        counts.add(timeMillis, sign);
-        spends.add(timeMillis, sign * events.getAmount(eventRow));
+        if (timeMillis >= minTimeMillis) {
+            counts.add(timeMillis, sign);
+            spends.add(timeMillis, sign * events.getAmount(eventRow));
+        }
     }
 
     /** Checks every answer, once all partitions have been added. A key with an unresolved event has no exact model. */

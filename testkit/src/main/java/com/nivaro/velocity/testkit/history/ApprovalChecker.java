@@ -28,13 +28,13 @@ final class ApprovalChecker {
             long day = TimeUnit.MILLISECONDS.toDays(events.getTimeMillis(row));
             long approvedSpend = approvedSpendByDay.getOrDefault(day, 0L);
             boolean isApproved = events.isApproved(row);
-            if (isApproved != (approvedSpend + events.getAmount(row) <= dailyLimit)) {
+            if (events.hasVerdict(row) && isApproved != (approvedSpend + events.getAmount(row) <= dailyLimit)) {
                 violations.add(
                         isApproved ? ViolationKind.UNJUSTIFIED_APPROVAL : ViolationKind.UNJUSTIFIED_DECLINE,
                         () -> "%s had approved=%s, while the day's earlier approvals add up to %s of daily_limit=%s"
                                 .formatted(events.describeWrite(row), isApproved, approvedSpend, dailyLimit));
             }
-            approvedSpendByDay.put(day, approvedSpend + (isApproved ? events.getAmount(row) : 0));
+            approvedSpendByDay.put(day, approvedSpend + (events.isDeclined(row) ? 0 : events.getAmount(row)));
         }
     }
 }

@@ -60,6 +60,15 @@ public final class EventTable extends WriteTable {
         }
     }
 
+    /** Returns false also for an append without a guard. */
+    public boolean isDeclined(int row) {
+        return table.get(row, VERDICT) == DECLINED;
+    }
+
+    boolean hasVerdict(int row) {
+        return table.get(row, VERDICT) != 0;
+    }
+
     boolean isApproved(int row) {
         return table.get(row, VERDICT) == APPROVED;
     }

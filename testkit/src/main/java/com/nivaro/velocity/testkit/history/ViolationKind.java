@@ -4,6 +4,7 @@ package com.nivaro.velocity.testkit.history;
 public enum ViolationKind {
     WRONG_AGGREGATES,
     WRONG_ADDED_AGGREGATE,
+    WRONG_FEATURE,
     WRONG_AS_OF,
     APPLIED_TWICE,
     POSITION_CONFLICT,

@@ -132,11 +132,11 @@ public abstract sealed class WriteTable permits EventTable, RefundTable {
         return table.get(row, SENT_NANOS);
     }
 
-    final long getAcknowledgedNanos(int row) {
+    public final long getAcknowledgedNanos(int row) {
         return table.get(row, ACKNOWLEDGED_NANOS);
     }
 
-    final int getPartition(int row) {
+    public final int getPartition(int row) {
         return table.getInt(row, PARTITION);
     }
 
@@ -144,7 +144,7 @@ public abstract sealed class WriteTable permits EventTable, RefundTable {
         return table.get(row, EPOCH);
     }
 
-    final long getOffset(int row) {
+    public final long getOffset(int row) {
         return table.get(row, OFFSET);
     }
 

@@ -5,6 +5,7 @@ import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.ReadResult;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.testkit.history.AggregateAnswer;
+import com.nivaro.velocity.testkit.scorer.FeatureChecker;
 import com.nivaro.velocity.testkit.workload.PaymentsSchema;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,10 @@ class AggregateRead extends Request<ReadResult> {
                 result.stalenessMillis(),
                 result.aggregates().getLong(PaymentsSchema.COUNT),
                 result.aggregates().getLong(PaymentsSchema.SPEND));
+        FeatureChecker features = context.features();
+        if (features != null) {
+            features.recordRead(getKeyName(), key, result);
+        }
         context.latestAnswers().setAnswer(isMerchant, key, result);
         if (isMerchant) {
             context.history().addMerchantAnswer(answer, result.sources(), result.missingSources());

@@ -9,6 +9,8 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.testkit.history.AggregateAnswer;
 import com.nivaro.velocity.testkit.history.EventTable;
+import com.nivaro.velocity.testkit.scorer.FeatureChecker;
+import com.nivaro.velocity.testkit.scorer.ScorerCall;
 import com.nivaro.velocity.testkit.workload.KeySpace;
 import com.nivaro.velocity.testkit.workload.PaymentsSchema;
 import com.nivaro.velocity.testkit.workload.Transaction;
@@ -114,9 +116,20 @@ final class Authorization extends Request<AppendResult> {
                 .with(PaymentsSchema.MERCHANT, keys.getMerchantId(transaction.merchant()))
                 .with(PaymentsSchema.AMOUNT, amount);
         event = context.transactions().getExtraFields().addFields(event, transaction);
-        String decision = context.workload().guardDecision();
+        ScorerCall scorerCall = context.scorerCall();
+        if (scorerCall != null) {
+            event = scorerCall.addFields(event, transaction, timeMillis);
+        }
         return client.appendAsync(
-                PaymentsSchema.STREAM, decision.isEmpty() ? event : event.withDecision(decision), options);
+                PaymentsSchema.STREAM,
+                isGuarded() ? event.withDecision(context.workload().guardDecision()) : event,
+                scorerCall == null || context.isPreload() ? options : scorerCall.requestFeatures(options));
+    }
+
+    /** A hard limit refuses an event of an earlier day. */
+    private boolean isGuarded() {
+        return !context.workload().guardDecision().isEmpty()
+                && !context.transactions().isHistorical(transaction.index());
     }
 
     @Override
@@ -132,7 +145,7 @@ final class Authorization extends Request<AppendResult> {
     private void recordVerifiedAnswer(AppendResult result, long sentNanos, long receivedNanos) {
         Position eventPosition = getEventPosition(result);
         context.history().getEvents().recordAcknowledgement(row, eventPosition, result.isDuplicate(), receivedNanos);
-        if (!context.workload().guardDecision().isEmpty()) {
+        if (isGuarded()) {
             context.history()
                     .getEvents()
                     .recordVerdict(
@@ -142,6 +155,10 @@ final class Authorization extends Request<AppendResult> {
         }
         if (!excludesCurrent) {
             addCardAnswer(result, sentNanos, receivedNanos, eventPosition, result.position());
+            FeatureChecker features = context.features();
+            if (features != null && !context.isPreload()) {
+                features.recordAppend(row, result, sentNanos, receivedNanos);
+            }
             return;
         }
         EventTable events = context.history().getEvents();

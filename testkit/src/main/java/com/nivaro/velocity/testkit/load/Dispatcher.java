@@ -60,6 +60,9 @@ record Dispatcher(
         if (answer instanceof AppendResult result) {
             gaps.recordAcknowledgement(result.position().partition(), receivedNanos);
             metrics.recordAcknowledgement(receivedNanos);
+            if (result.isDeclined()) {
+                metrics.recordDecline(intendedNanos);
+            }
         } else if (answer instanceof ReadResult result
                 && (series == Series.CARD_BOUNDED_STALE || series == Series.MERCHANT_BOUNDED_STALE)) {
             metrics.getRecorder(series == Series.CARD_BOUNDED_STALE ? Series.CARD_STALENESS : Series.MERCHANT_STALENESS)

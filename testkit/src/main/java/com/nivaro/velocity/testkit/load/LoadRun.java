@@ -7,6 +7,7 @@ import com.nivaro.velocity.testkit.report.LoadInterval;
 import com.nivaro.velocity.testkit.report.LoadReport;
 import com.nivaro.velocity.testkit.report.Series;
 import com.nivaro.velocity.testkit.report.ZoneMetrics;
+import com.nivaro.velocity.testkit.scorer.FeatureChecker;
 import com.nivaro.velocity.testkit.workload.RunClock;
 import com.nivaro.velocity.testkit.workload.Workload;
 import java.util.ArrayList;
@@ -62,9 +63,10 @@ public final class LoadRun implements AutoCloseable {
     /** Connects the clients, blocks for the preload if the workload has one, and starts the ramp-up. */
     public static LoadRun start(Workload workload, LoadOptions options) {
         ClientPool clients = ClientPool.connect(workload, options);
-        RunContext context = RunContext.createForPreload(workload, clients);
+        RunContext context = null;
         LoadRun run = null;
         try {
+            context = RunContext.createForPreload(workload, clients);
             run = new LoadRun(
                     context, new Preloader(context, clients, options.progress()).preloadEvents(), options, clients);
             run.startThreads();
@@ -75,6 +77,8 @@ public final class LoadRun implements AutoCloseable {
         } finally {
             if (run == null) {
                 clients.close();
+            }
+            if (run == null && context != null) {
                 context.history().close();
             }
         }
@@ -213,14 +217,16 @@ public final class LoadRun implements AutoCloseable {
         resolver.resolveRemainingRows();
         Map<String, Double> secondsByStep = new FinalAudit(context, dispatcher.clients(), auditSender).runAudit();
 
-        if (!context.workload().guardDecision().isEmpty()) {
+        FeatureChecker features = context.features();
+        FeatureChecker.Counts featureCounts = features == null ? null : features.checkFeatures();
+        if (features == null && !context.workload().guardDecision().isEmpty()) {
             history.checkApprovals(
                     context.keys()::isVerifiedCard, context.workload().dailyLimit());
         }
         double auditSeconds = (System.nanoTime() - startNanos) / 1e9;
         options.progress().printf(Locale.ROOT, "The audit took %.1f s: %s%n", auditSeconds, secondsByStep);
         return new ReportBuilder(context, dispatcher)
-                .buildReport(monitor.getTimeSeries(), resolver.getRetriedCount(), auditSeconds);
+                .buildReport(monitor.getTimeSeries(), resolver.getRetriedCount(), featureCounts, auditSeconds);
     }
 
     /** Throws {@link IllegalStateException} if the run has found a violation. */

@@ -2,7 +2,7 @@ package com.nivaro.velocity.testkit.load;
 
 /**
  * The first {@code sequenceCount} transactions of each sender, which were all acknowledged before the traffic. That with
- * the sequence number n has the time {@code originMillis + n * intervalMillis}.
+ * the sequence number n has the time {@code originMillis + n * intervalMillis}, unless it belongs to {@code history_duration}.
  */
 record PreloadedEvents(long sequenceCount, long originMillis, double intervalMillis) {
     static final PreloadedEvents NONE = new PreloadedEvents(0, 0, 1);

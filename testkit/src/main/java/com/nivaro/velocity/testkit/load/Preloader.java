@@ -12,12 +12,13 @@ import java.util.stream.IntStream;
 /**
  * Fills the window before the traffic. It sends the authorizations that the workload would have sent during the last window,
  * in the order of their times and in a closed loop, until it has caught up with the clock. They belong to the run's history,
- * so the hot keys start full too, and refunds find old charges.
+ * so the hot keys start full too, and refunds find old charges. The events of {@code history_duration} precede them.
  */
 final class Preloader {
     /** All senders finish the events of this much time together. */
     private static final long ROUND_MILLIS = 5000;
 
+    private static final long HISTORY_ROUND_SEQUENCE_COUNT = 100_000;
     private static final long MAX_FINAL_LAG_MILLIS = 1000;
     /** After this time the nodes' code is compiled, and their rate shows whether a preload is faster than a warm-up. */
     private static final long TRIAL_MILLIS = 60_000;
@@ -50,8 +51,9 @@ final class Preloader {
     /** Throws {@link IllegalStateException} if the cluster refuses an event or is too slow. */
     PreloadedEvents preloadEvents() throws InterruptedException {
         Workload workload = context.workload();
+        long historySequenceCount = sendHistory();
         if (!workload.preload()) {
-            return PreloadedEvents.NONE;
+            return PreloadedEvents.NONE.withSequenceCount(historySequenceCount);
         }
         long startMillis = System.currentTimeMillis();
         long firstEventMillis = startMillis - computeBacklog(workload).toMillis();
@@ -61,13 +63,17 @@ final class Preloader {
                         workload.retention().isZero()
                                 ? Long.MAX_VALUE
                                 : workload.retention().toMillis());
-        PreloadedEvents events =
-                new PreloadedEvents(0, firstEventMillis, 1000.0 * clients.getSenderCount() / workload.getMeanRate());
+        double intervalMillis = 1000.0 * clients.getSenderCount() / workload.getMeanRate();
+        PreloadedEvents events = new PreloadedEvents(
+                historySequenceCount,
+                firstEventMillis - (long) ((double) historySequenceCount * intervalMillis),
+                intervalMillis);
         for (long sentMillis = firstEventMillis;
                 sentMillis < Math.max(fullMillis, System.currentTimeMillis() - MAX_FINAL_LAG_MILLIS); ) {
             Thread.sleep(Math.max(0, sentMillis + MAX_FINAL_LAG_MILLIS - System.currentTimeMillis()));
             sentMillis = Math.min(sentMillis + ROUND_MILLIS, System.currentTimeMillis());
-            long endSequence = (long) ((double) (sentMillis - firstEventMillis) / events.intervalMillis());
+            long endSequence =
+                    historySequenceCount + (long) ((double) (sentMillis - firstEventMillis) / intervalMillis);
             sendEvents(events.sequenceCount(), endSequence, events::getTimeMillis);
             events = events.withSequenceCount(endSequence);
             long elapsedMillis = Math.max(1, System.currentTimeMillis() - startMillis);
@@ -89,6 +95,29 @@ final class Preloader {
             }
         }
         return events;
+    }
+
+    /** Returns the number of transactions of each sender. */
+    private long sendHistory() throws InterruptedException {
+        Workload workload = context.workload();
+        long sequenceCount = Math.ceilDiv(workload.getHistoryCount(), clients.getSenderCount());
+        long startMillis = System.currentTimeMillis();
+        long endMillis = startMillis - computeBacklog(workload).toMillis();
+        long durationMillis = workload.historyDuration().toMillis();
+        PreloadedEvents events = new PreloadedEvents(
+                sequenceCount, endMillis - durationMillis, (double) durationMillis / (double) sequenceCount);
+        for (long startSequence = 0; startSequence < sequenceCount; startSequence += HISTORY_ROUND_SEQUENCE_COUNT) {
+            long endSequence = Math.min(sequenceCount, startSequence + HISTORY_ROUND_SEQUENCE_COUNT);
+            sendEvents(startSequence, endSequence, events::getTimeMillis);
+            long sentCount = endSequence * clients.getSenderCount();
+            progress.printf(
+                    Locale.ROOT,
+                    "history %,10d/s  %,d of %,d events%n",
+                    sentCount * 1000 / Math.max(1, System.currentTimeMillis() - startMillis),
+                    sentCount,
+                    sequenceCount * clients.getSenderCount());
+        }
+        return sequenceCount;
     }
 
     /** Sends every sender's transactions from {@code startSequence} until before {@code endSequence}. */

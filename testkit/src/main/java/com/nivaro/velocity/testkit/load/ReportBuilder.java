@@ -13,6 +13,7 @@ import com.nivaro.velocity.testkit.report.Series;
 import com.nivaro.velocity.testkit.report.SeriesRecorder;
 import com.nivaro.velocity.testkit.report.SurgeReport;
 import com.nivaro.velocity.testkit.report.ZoneMetrics;
+import com.nivaro.velocity.testkit.scorer.FeatureChecker;
 import com.nivaro.velocity.testkit.workload.Workload;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -24,6 +25,7 @@ import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the measurements and the checked history of a finished run into a {@link LoadReport}. */
 public final class ReportBuilder {
@@ -42,7 +44,11 @@ public final class ReportBuilder {
         this.zones = dispatcher.metricsBySender();
     }
 
-    LoadReport buildReport(List<Second> timeSeries, long unknownOutcomeCount, double auditSeconds) {
+    LoadReport buildReport(
+            List<Second> timeSeries,
+            long unknownOutcomeCount,
+            FeatureChecker.@Nullable Counts featureCounts,
+            double auditSeconds) {
         Workload workload = context.workload();
         ViolationLog violations = context.history().getViolations();
         long startNanos = workload.getMeasurementStartNanos();
@@ -69,6 +75,8 @@ public final class ReportBuilder {
                 durationSeconds,
                 workload.rate(),
                 acknowledgedCount / durationSeconds,
+                (double) sumOverZones(zones, ZoneMetrics::getMeasuredDeclineCount)
+                        / (double) Math.max(1, acknowledgedCount),
                 dispatcher.clients().getClientCount(),
                 dispatcher.clients().getConnectionCount(),
                 authorization,
@@ -86,7 +94,7 @@ public final class ReportBuilder {
                 (gap.startNanos() - startNanos) / 1e9,
                 countErrors(),
                 SurgeReport.summarizeSurge(workload, zones),
-                summarizeVerification(unknownOutcomeCount, auditSeconds),
+                summarizeVerification(unknownOutcomeCount, featureCounts, auditSeconds),
                 timeSeries);
     }
 
@@ -194,7 +202,8 @@ public final class ReportBuilder {
         return countByCode;
     }
 
-    private Verification summarizeVerification(long unknownOutcomeCount, double auditSeconds) {
+    private Verification summarizeVerification(
+            long unknownOutcomeCount, FeatureChecker.@Nullable Counts featureCounts, double auditSeconds) {
         History history = context.history();
         RefundTable refunds = history.getRefunds();
         return new Verification(
@@ -208,6 +217,7 @@ public final class ReportBuilder {
                 refunds.countStoredCharges(),
                 unknownOutcomeCount,
                 history.getByteCount(),
+                featureCounts,
                 auditSeconds);
     }
 

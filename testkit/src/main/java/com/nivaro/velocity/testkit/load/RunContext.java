@@ -2,16 +2,21 @@ package com.nivaro.velocity.testkit.load;
 
 import com.nivaro.velocity.testkit.history.History;
 import com.nivaro.velocity.testkit.history.HistoryOptions;
+import com.nivaro.velocity.testkit.scorer.FeatureChecker;
+import com.nivaro.velocity.testkit.scorer.ScorerCall;
 import com.nivaro.velocity.testkit.workload.KeySpace;
 import com.nivaro.velocity.testkit.workload.RunClock;
 import com.nivaro.velocity.testkit.workload.TransactionSource;
 import com.nivaro.velocity.testkit.workload.Workload;
 import java.security.SecureRandom;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What every request of a run needs.
  *
+ * @param scorerCall null without {@code verifies_features}
+ * @param features null also in the audit of a cut
  * @param isPreload whether {@code clock} is that of the preload, on which only the order of the writes can be checked
  */
 record RunContext(
@@ -23,6 +28,8 @@ record RunContext(
         LatestAnswers latestAnswers,
         Retention retention,
         HotCharge hotCharge,
+        @Nullable ScorerCall scorerCall,
+        @Nullable FeatureChecker features,
         boolean isPreload) {
     /** The instants of the preload precede those of the traffic, whenever that starts. */
     private static final long PRELOAD_CLOCK_OFFSET_MILLIS = TimeUnit.DAYS.toMillis(30);
@@ -38,15 +45,30 @@ record RunContext(
                 workload.window().toMillis(),
                 clock.originMillis(),
                 workload.maxClockSkew().toMillis());
+        TransactionSource transactions = new TransactionSource(workload);
+        History history = new History(options, keys);
         return new RunContext(
                 workload,
                 clock,
-                new TransactionSource(workload),
+                transactions,
                 keys,
-                new History(options, keys),
+                history,
                 new LatestAnswers(),
                 new Retention(workload, clock, clients.getSenderCount(), PreloadedEvents.NONE),
                 new HotCharge(),
+                workload.verifiesFeatures() ? new ScorerCall(workload, keys) : null,
+                workload.verifiesFeatures()
+                        ? new FeatureChecker(
+                                workload,
+                                keys,
+                                transactions,
+                                history,
+                                clients.getClient(0)
+                                        .getMetadata()
+                                        .schemas()
+                                        .getLast()
+                                        .text())
+                        : null,
                 /* isPreload= */ true);
     }
 
@@ -63,6 +85,8 @@ record RunContext(
                 latestAnswers,
                 new Retention(workload, trafficClock, senderCount, preloaded),
                 hotCharge,
+                scorerCall,
+                features,
                 /* isPreload= */ false);
     }
 
@@ -76,6 +100,8 @@ record RunContext(
                 new LatestAnswers(),
                 retention,
                 hotCharge,
+                scorerCall,
+                /* features= */ null,
                 isPreload);
     }
 }

@@ -3,6 +3,7 @@ package com.nivaro.velocity.testkit.report;
 import com.nivaro.velocity.testkit.ReportJson;
 import com.nivaro.velocity.testkit.history.Violation;
 import com.nivaro.velocity.testkit.history.ViolationKind;
+import com.nivaro.velocity.testkit.scorer.FeatureChecker;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ public record LoadReport(
         double durationSeconds,
         double offeredRate,
         double achievedRate,
+        double declinedShare,
         int clientCount,
         int connectionCount,
         Latency authorization,
@@ -58,6 +60,7 @@ public record LoadReport(
      * @param feedEntryCount refunds that were also compared with the outcome feed
      * @param storedChargeCount refunded charges that were read back
      * @param unknownOutcomeCount recorded writes whose outcome had to be resolved by a retry
+     * @param features null without {@code verifies_features}
      * @param auditSeconds from the end of the traffic until the verdict
      */
     public record Verification(
@@ -71,6 +74,7 @@ public record LoadReport(
             long storedChargeCount,
             long unknownOutcomeCount,
             long historyBytes,
+            FeatureChecker.@Nullable Counts features,
             double auditSeconds) {}
 
     /**

@@ -2,6 +2,7 @@ package com.nivaro.velocity.testkit.report;
 
 import com.nivaro.velocity.testkit.report.LoadReport.Latency;
 import com.nivaro.velocity.testkit.report.LoadReport.Verification;
+import com.nivaro.velocity.testkit.scorer.FeatureChecker;
 import java.util.Formatter;
 import java.util.Locale;
 
@@ -28,6 +29,9 @@ final class ReportTable {
                 report.durationSeconds(),
                 report.connectionCount(),
                 report.clientCount());
+        if (report.declinedShare() > 0) {
+            out.format("Declined     %.2f%%%n", 100 * report.declinedShare());
+        }
         out.format("Errors       %s%n", report.errorCountByCode().isEmpty() ? "none" : report.errorCountByCode());
         out.format("Worst 10 s   %.3f%% late%n", 100 * report.worstIntervalLateShare());
         out.format(
@@ -65,6 +69,12 @@ final class ReportTable {
         out.format(
                 "             read back: %,d feed entries, %,d refunded charges; the audit took %.0f s%n",
                 verified.feedEntryCount(), verified.storedChargeCount(), verified.auditSeconds());
+        FeatureChecker.Counts features = verified.features();
+        if (features != null) {
+            out.format(
+                    "             features: %,d answers exactly, %,d within bounds, %,d missing; %,d verdicts%n",
+                    features.exactCount(), features.boundedCount(), features.missingCount(), features.verdictCount());
+        }
         report.violations().forEach(violation -> out.format("  %s%n", violation));
         out.format(
                 "Violations   %,d%s%n",

@@ -36,6 +36,7 @@ public final class ZoneMetrics {
     private final AtomicLongArray otherLateCountByTick;
     private final AtomicLongArray errorCountByTick;
     private final LongAdder measuredFailedAuthorizationCount = new LongAdder();
+    private final LongAdder measuredDeclineCount = new LongAdder();
     private final LongAdder surgeAnswerCount = new LongAdder();
     private final LongAdder errorCount = new LongAdder();
 
@@ -79,6 +80,15 @@ public final class ZoneMetrics {
         if (Long.compareUnsigned(receivedNanos - measurementStartNanos, surgeEndNanos - measurementStartNanos) < 0) {
             surgeAnswerCount.increment();
         }
+    }
+
+    /** Records that a guard declined an authorization. */
+    public void recordDecline(long intendedNanos) {
+        measuredDeclineCount.add(intendedNanos >= measurementStartNanos ? 1 : 0);
+    }
+
+    public long getMeasuredDeclineCount() {
+        return measuredDeclineCount.sum();
     }
 
     /** Ends a request. Everything that its callback wrote before is visible once {@link #getPendingCount} is 0. */

@@ -52,7 +52,7 @@ public final class KeySpace implements KeyNames {
     }
 
     public boolean isVerifiedCard(int card) {
-        return card % samplingStride == 0 || isBurstCard(card);
+        return card / workload.cardsPerAccount() % samplingStride == 0 || isBurstCard(card);
     }
 
     public boolean isVerifiedMerchant(int merchant) {

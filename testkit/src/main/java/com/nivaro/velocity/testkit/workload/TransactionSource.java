@@ -18,6 +18,7 @@ public final class TransactionSource {
     private final ZipfDistribution cards;
     private final ZipfDistribution otherMerchants;
     private final ExtraFields extraFields;
+    private final long historyCount;
     private final int burstCardCount;
     private final double burstShare;
     private final double burstsPerTransaction;
@@ -29,6 +30,7 @@ public final class TransactionSource {
         otherMerchants =
                 new ZipfDistribution(workload.merchantCount() - workload.hotMerchantCount(), workload.merchantSkew());
         extraFields = new ExtraFields(workload);
+        historyCount = workload.getHistoryCount();
         int affordableCardCount = Math.max(1, (int) (workload.rate() * MAX_BURST_SHARE / workload.burstRate()));
         burstCardCount = Math.min(workload.burstCardCount(), affordableCardCount);
         burstShare = Math.min(MAX_BURST_SHARE, burstCardCount * workload.burstRate() / workload.rate());
@@ -46,20 +48,33 @@ public final class TransactionSource {
                 && new SplittableRandom(~baseSeed + transaction.index()).nextDouble() < workload.excludeCurrentShare();
     }
 
+    /** Returns whether the transaction belongs to {@code history_duration}. */
+    public boolean isHistorical(long index) {
+        return index < historyCount;
+    }
+
     public Transaction createTransaction(long index) {
         SplittableRandom random = new SplittableRandom(baseSeed + index);
         int card = drawCard(index, random);
         double merchantChoice = random.nextDouble();
         int merchant = merchantChoice < workload.hotMerchantShare()
                 ? (int) (merchantChoice / workload.hotMerchantShare() * workload.hotMerchantCount())
-                : workload.hotMerchantCount() + otherMerchants.findRank(random.nextDouble());
+                : workload.hotMerchantCount() + otherMerchants.findRank(drawMerchantQuantile(card, random));
         double amount = workload.amountMedian() * Math.exp(workload.amountSigma() * random.nextGaussian());
         return new Transaction(index, card, merchant, Math.clamp((long) amount, 1, MAX_AMOUNT));
     }
 
+    private double drawMerchantQuantile(int card, SplittableRandom random) {
+        return workload.merchantsPerCard() == 0
+                ? random.nextDouble()
+                : new SplittableRandom(
+                                ~baseSeed ^ ((long) card << Integer.SIZE | random.nextInt(workload.merchantsPerCard())))
+                        .nextDouble();
+    }
+
     private int drawCard(long index, SplittableRandom random) {
         double choice = random.nextDouble();
-        if (choice < burstShare) {
+        if (choice < burstShare && !isHistorical(index)) {
             long burstCard =
                     burstCardCount * (long) ((double) index * burstsPerTransaction) + random.nextInt(burstCardCount);
             return workload.cardCount() + (int) (burstCard % BURST_CARD_RANGE);

@@ -3,6 +3,7 @@ package com.nivaro.velocity.testkit.workload;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The parameters of a run. {@code workloads/peak.yaml} describes each and holds the defaults. */
@@ -10,6 +11,8 @@ public record Workload(
         long seed,
         double rate,
         boolean preload,
+        Duration historyDuration,
+        double historyChargesPerDay,
         Duration rampUp,
         Duration warmup,
         Duration duration,
@@ -28,8 +31,10 @@ public record Workload(
         int cardCount,
         double cardSkew,
         double newCardShare,
+        int cardsPerAccount,
         int merchantCount,
         double merchantSkew,
+        int merchantsPerCard,
         double hotMerchantShare,
         int hotMerchantCount,
         IdFormat idFormat,
@@ -65,6 +70,7 @@ public record Workload(
         Duration window,
         Duration retention,
         double verifiedRate,
+        boolean verifiesFeatures,
         Duration maxClockSkew,
         Duration auditTimeout,
         Duration auditReadTime,
@@ -129,6 +135,16 @@ public record Workload(
         requireRange("hot_merchant_count", hotMerchantCount, 1, merchantCount - 1);
         requireRange("daily_limit", dailyLimit, 0, Long.MAX_VALUE);
         requireRange("hot_refund_share", hotRefundShare, 0, 1);
+        requireRange("cards_per_account", cardsPerAccount, 1, 1000);
+        requireRange("merchants_per_card", merchantsPerCard, 0, MAX_COUNT);
+        requireRange("history_charges_per_day", historyChargesPerDay, 0, 1000);
+        requireRange("history_duration in days", historyDuration.toDays(), 0, 3660);
+        if (historyDuration.isPositive()) {
+            requireRange("retention in ms, with a history_duration,", retention.toMillis(), 0, 0);
+        }
+        if (verifiesFeatures) {
+            requireRange("refund_ratio, with verifies_features,", refundRatio, 0, 0);
+        }
         if (!retention.isZero()) {
             long marginMillis =
                     computeRetentionMargin(timeout, maxRetryDelay, maxClockSkew).toMillis();
@@ -160,6 +176,12 @@ public record Workload(
     /** Returns the authorizations per second over whole periods of the ramp, without a surge. */
     public double getMeanRate() {
         return rate * (1 - rampDepth / 2);
+    }
+
+    /** Returns the number of transactions of {@code history_duration}. They have the lowest indexes. */
+    public long getHistoryCount() {
+        return (long)
+                (historyChargesPerDay * cardCount * (double) historyDuration.toSeconds() / TimeUnit.DAYS.toSeconds(1));
     }
 
     public long getMaxEventAgeMillis() {

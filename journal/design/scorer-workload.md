@@ -1,0 +1,24 @@
+# The scorer's workload and its model
+
+## Problem
+
+The generator sent no `include`, and verified only `count_5m` and `spend_5m`. A scorer's call returns 60 features of five keys, over 90 days. Speed work on it needs a baseline, and a check that a faster window store is still right.
+
+## Choices
+
+| Question | Choice | Rejected, without building it |
+|---|---|---|
+| Where it runs | In the ordinary load run, switched on by parameters, so faults, retries and the audit apply to it | A generator of its own |
+| What the model knows | It reads the cluster's schema, and recomputes each answer from the key's events | A list of the 60 features in code, which fits one schema. Running totals, which would repeat the engine's design and its mistakes |
+| Included keys, which name no source offsets | All values must match one combination of prefixes of the events in flight | Bounds for every answer, which say nothing about `last`, `first` or `avg` |
+| Keys whose events are all recorded | An account's cards are verified together, and a card borrows only devices of cards with the same remainder | A sample for each key, which would record several times as many events |
+| Hot keys | About 100,000 event reads per key, and at least three answers | Every answer: the cost is the square of a burst card's 5,000 events |
+| History | Through the client, without the guard, since a hard limit refuses an earlier day | Writing window files, which differ between the builds to compare |
+| The second limit | A count per day on the card | A limit on the account, which no schema can declare yet |
+
+## Evidence
+
+Against nodes of 0.3.0 with 2,000 cards and 360,000 events of history, 30 s at 2,000/s gave 13,006 exact comparisons, 114 against bounds and 2,848 verdicts, with no violation. The burst card was a quarter of that
+traffic, so 15% were declined. `ScorerWorkloadTest` also runs a cluster whose guard marks the wrong field, and gets wrong features and unjustified declines.
+
+The history went in at 19,000 events/s on four shared CPUs with cold nodes. At that cost, 2 million cards do not fit a short benchmark; they need a faster store, or a preload of the windows alone.
