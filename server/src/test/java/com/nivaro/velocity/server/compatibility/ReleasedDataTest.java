@@ -228,7 +228,9 @@ final class ReleasedDataTest {
     /** The HTTP gateway's client is connected throughout. Outcomes that exist keep their ids. */
     private void assertFinalizationEndsTheOldDecisionIds() throws Exception {
         Path backupDirectory = directory.resolve("finalized-backup");
-        try (VelocityClient client = cluster.connectClient()) {
+        // The cluster has the time of the recording, and a backup refuses that from a client that checks clocks.
+        try (VelocityClient client =
+                cluster.createClientBuilder().checkClock(false).connect()) {
             var command = new MetadataCommand.FinalizeUpgrade(FeatureRange.THIRD_LEVEL, true);
             InProcessCluster.waitUntil(
                     "level 3 is active",
