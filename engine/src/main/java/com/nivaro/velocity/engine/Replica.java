@@ -224,8 +224,7 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
 
     @Override
     public boolean isApplyBlocked() {
-        return (replicaState.getCheckpointer().hasFailed() || super.isShortOfResources())
-                && replicaState.getCheckpointer().isBehind();
+        return replicaState.getCheckpointer().blocksApply();
     }
 
     @Override

@@ -32,7 +32,14 @@ public final class CheckpointMetadataTarget implements FuzzTarget {
             state.writeDeliverCommand(new ByteReader(batch.toByteArray()), entry);
             state.applyEntry(1, entry.toByteArray(), 0, null);
             appendEvent(state, "e2");
-            return state.beginCheckpoint();
+            CheckpointCut cut = state.beginCheckpoint();
+            // Closing the state frees its chunks.
+            return new CheckpointCut(
+                    cut.records(),
+                    List.copyOf(cut.windowChunks()),
+                    cut.windowExpiryTime(),
+                    cut.logTime(),
+                    cut.metadataEncoder());
         }
     }
 

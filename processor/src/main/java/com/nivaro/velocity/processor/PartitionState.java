@@ -344,7 +344,7 @@ public final class PartitionState implements AutoCloseable {
     public CheckpointCut beginCheckpoint() {
         RecordGeneration records = components.records().freezeGeneration();
         long windowExpiryTime = components.inputLog().getExpiryTime();
-        List<byte[]> windowChunks = components.inputLog().takeChunks();
+        List<byte[]> windowChunks = components.inputLog().freezeChunks();
         return new CheckpointCut(
                 records,
                 windowChunks,
@@ -354,9 +354,10 @@ public final class PartitionState implements AutoCloseable {
                 EventExpiry.create(components));
     }
 
-    /** Frees the frozen records, once lookups in the storage find them. */
+    /** Frees the frozen records and window inputs, once the storage has them. */
     public void completeCheckpoint() {
         components.records().releaseFrozenGeneration();
+        components.inputLog().releaseFrozenChunks();
     }
 
     /** Returns the number of {@link #completeCheckpoint} calls, each of which moves records out of memory. */

@@ -128,8 +128,13 @@ final class AggregateBenchmark {
                 state.sweep();
                 if (count % 100_000 == 0) {
                     CheckpointCut cut = state.beginCheckpoint();
+                    cuts.add(new CheckpointCut(
+                            cut.records(),
+                            List.copyOf(cut.windowChunks()),
+                            cut.windowExpiryTime(),
+                            cut.logTime(),
+                            cut.metadataEncoder()));
                     state.completeCheckpoint();
-                    cuts.add(cut);
                     cuts.removeIf(older -> cut.logTime() >= older.windowExpiryTime());
                 }
                 if (count % 1_000_000 == 0 && Integer.bitCount(count / 1_000_000) == 1) {

@@ -143,7 +143,7 @@ public final class TestReplica implements AutoCloseable {
             storedRecords.put(HexFormat.of().formatHex(cursor.copyKey()), cursor.copyValue());
             storedEvents.addRecord(cursor.copyKey(), cursor.copyValue());
         }
-        segments.add(new Segment(cut.windowChunks(), cut.windowExpiryTime()));
+        segments.add(new Segment(List.copyOf(cut.windowChunks()), cut.windowExpiryTime()));
         segments.removeIf(segment -> cut.logTime() >= segment.expiryTime());
         storedEvents.deleteExpiredEvents(cut.recordExpiry());
         metadata = cut.encodeMetadata();

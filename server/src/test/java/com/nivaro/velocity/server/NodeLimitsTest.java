@@ -46,18 +46,29 @@ final class NodeLimitsTest {
                 assertThat((List<?>) readField(Node.class, "shards", node))
                         .extracting("shard.context.config.raftOptions")
                         .containsOnly(expectedOptions);
+                assertThat((List<?>) readField(Node.class, "shards", node))
+                        .extracting("shard.context.config.options.maxBackupEntryBytes")
+                        .containsOnly(Runtime.getRuntime().maxMemory() / PARTITION_COUNT / 3);
             }
         }
     }
 
     @Test
-    void recoversTheLogWithinASixthOfTheHeap() throws IOException, ReflectiveOperationException {
+    void recoversAndIndexesTheLogWithinSharesOfTheHeap() throws IOException, ReflectiveOperationException {
         Method factory = NodeRecovery.class.getDeclaredMethod("createLogOptions", NodeConfig.class, Path.class);
         factory.setAccessible(true);
         try (InProcessCluster cluster = new InProcessCluster(directory, "")) {
             assertThat(factory.invoke(null, cluster.loadConfig(1), directory))
-                    .extracting("maxRecoveredBytes")
-                    .isEqualTo(Runtime.getRuntime().maxMemory() / 6);
+                    .extracting("maxRecoveredBytes", "maxOffsetBytes")
+                    .containsExactly(
+                            Runtime.getRuntime().maxMemory() / 6,
+                            Runtime.getRuntime().maxMemory() / 16 / 6);
         }
+    }
+
+    @Test
+    void keepsTheOutboxesOfAnyNumberOfPartitionsWithinASixteenthOfTheHeap() {
+        assertThat(1024L * LogMemory.createEngineOptions(1024).outboxMemoryBytes())
+                .isLessThanOrEqualTo(Runtime.getRuntime().maxMemory() / 16);
     }
 }

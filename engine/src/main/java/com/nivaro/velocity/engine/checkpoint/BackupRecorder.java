@@ -58,11 +58,16 @@ public final class BackupRecorder {
     private @Nullable Recording recording;
     private String abortReason = "the replica has restarted";
 
-    public BackupRecorder(RaftReplica raft, PartitionStorage storage, Checkpointer checkpointer, int partitionCount) {
+    public BackupRecorder(
+            RaftReplica raft,
+            PartitionStorage storage,
+            Checkpointer checkpointer,
+            int partitionCount,
+            long maxEntryBytes) {
         this.raft = raft;
         this.storage = storage;
         this.checkpointer = checkpointer;
-        limitBytes = Math.max(MIN_LIMIT_BYTES, MAX_CLUSTER_BYTES / partitionCount);
+        limitBytes = Math.min(maxEntryBytes, Math.max(MIN_LIMIT_BYTES, MAX_CLUSTER_BYTES / partitionCount));
     }
 
     public void receiveStep(Request request, ByteReader body, long nowNanos) {

@@ -3,6 +3,7 @@ package com.nivaro.velocity.engine.checkpoint;
 import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.engine.host.EngineOptions;
 import com.nivaro.velocity.engine.host.PartitionStorage;
+import com.nivaro.velocity.engine.host.ShardHost;
 import com.nivaro.velocity.engine.request.Request;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.state.CheckpointCut;
@@ -20,6 +21,9 @@ public final class Checkpointer {
     private static final int MAX_BACKLOG_CHECKPOINTS = 4;
 
     private static final long MIN_BACKLOG_LIMIT_BYTES = 16L << 20;
+
+    /** What each partition may still collect once its node has exhausted its reserve. */
+    private static final long EXHAUSTED_BACKLOG_LIMIT_BYTES = 256L << 10;
 
     private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -67,6 +71,15 @@ public final class Checkpointer {
     public boolean isBehind() {
         long limitBytes = MAX_BACKLOG_CHECKPOINTS * context.config().options().checkpointBytes();
         return state.getUncheckpointedBytes() > Math.max(MIN_BACKLOG_LIMIT_BYTES, limitBytes);
+    }
+
+    /** Returns whether a follower must stop applying until the running checkpoint is durable, which frees its memory. */
+    public boolean blocksApply() {
+        ShardHost host = context.host();
+        if (running && host.isReserveExhausted()) {
+            return state.getUncheckpointedBytes() > EXHAUSTED_BACKLOG_LIMIT_BYTES;
+        }
+        return (hasFailed || host.getResourceShortage() != null) && isBehind();
     }
 
     /** Asks for a checkpoint of everything applied so far. */

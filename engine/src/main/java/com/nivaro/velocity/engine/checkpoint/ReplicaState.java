@@ -198,7 +198,11 @@ public final class ReplicaState implements AutoCloseable {
         context.schemas().adoptApplied(state.getSchema());
         checkpointer = new Checkpointer(context, raft, state, storage, checkpointIndex, nowNanos);
         backupRecorder = new BackupRecorder(
-                raft, storage, checkpointer, context.getLayout().getPartitionCount());
+                raft,
+                storage,
+                checkpointer,
+                context.getLayout().getPartitionCount(),
+                context.config().options().maxBackupEntryBytes());
     }
 
     private void requireNoFetch() {

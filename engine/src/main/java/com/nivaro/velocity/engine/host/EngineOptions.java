@@ -11,21 +11,33 @@ import java.util.concurrent.TimeUnit;
  * @param maxPendingRequests the number of unanswered writes, and of unanswered reads, beyond which more are refused;
  *     a request counts several times if it is large or reads many records, so that this also bounds their memory
  * @param outboxMemoryBytes the size of untrimmed secondary-key deltas beyond which the oldest move to disk
+ * @param maxBackupEntryBytes the size of the log entries that a backup may record in memory between its steps
  */
 public record EngineOptions(
-        long checkpointBytes, long checkpointIntervalNanos, int maxPendingRequests, int outboxMemoryBytes) {
-    public static final EngineOptions DEFAULTS =
-            new EngineOptions(64L << 20, TimeUnit.SECONDS.toNanos(60), 16_384, Outbox.DEFAULT_MEMORY_LIMIT_BYTES);
+        long checkpointBytes,
+        long checkpointIntervalNanos,
+        int maxPendingRequests,
+        int outboxMemoryBytes,
+        long maxBackupEntryBytes) {
+    public static final EngineOptions DEFAULTS = new EngineOptions(
+            64L << 20, TimeUnit.SECONDS.toNanos(60), 16_384, Outbox.DEFAULT_MEMORY_LIMIT_BYTES, Long.MAX_VALUE);
 
     public EngineOptions withCheckpointIntervalNanos(long value) {
-        return new EngineOptions(checkpointBytes, value, maxPendingRequests, outboxMemoryBytes);
+        return new EngineOptions(checkpointBytes, value, maxPendingRequests, outboxMemoryBytes, maxBackupEntryBytes);
     }
 
     public EngineOptions withOutboxMemoryBytes(int value) {
-        return new EngineOptions(checkpointBytes, checkpointIntervalNanos, maxPendingRequests, value);
+        return new EngineOptions(
+                checkpointBytes, checkpointIntervalNanos, maxPendingRequests, value, maxBackupEntryBytes);
     }
 
     public EngineOptions withMaxPendingRequests(int value) {
-        return new EngineOptions(checkpointBytes, checkpointIntervalNanos, value, outboxMemoryBytes);
+        return new EngineOptions(
+                checkpointBytes, checkpointIntervalNanos, value, outboxMemoryBytes, maxBackupEntryBytes);
+    }
+
+    public EngineOptions withMaxBackupEntryBytes(long value) {
+        return new EngineOptions(
+                checkpointBytes, checkpointIntervalNanos, maxPendingRequests, outboxMemoryBytes, value);
     }
 }

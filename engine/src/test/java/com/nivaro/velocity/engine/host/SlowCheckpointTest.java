@@ -3,6 +3,7 @@ package com.nivaro.velocity.engine.host;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.schema.Schema;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -40,9 +41,32 @@ class SlowCheckpointTest {
                 .isLessThan(5 * EngineOptions.DEFAULTS.checkpointBytes());
     }
 
+    /** The limit of each partition alone would allow any total, given enough partitions. */
+    @Test
+    void stopsApplyingOnAFollowerThatHasExhaustedItsReserveDuringACheckpoint() {
+        BenchmarkShard follower = group.shards.getLast();
+        PartitionState state = follower.states.getFirst();
+        follower.areCheckpointsStalled = true;
+        appendLargeEvents(0, 5000);
+        follower.resourceShortage = "node 3 exceeds memory_budget";
+        follower.isReserveExhausted = true;
+        long previousBytes = state.getUncheckpointedBytes();
+
+        appendLargeEvents(5000, 6000);
+        assertThat(state.getUncheckpointedBytes()).isEqualTo(previousBytes);
+
+        follower.isReserveExhausted = false;
+        group.runTicks(5000);
+        assertThat(state.getOffset()).isEqualTo(group.receiver.states.getFirst().getOffset());
+    }
+
     private void appendLargeEvents() {
+        appendLargeEvents(0, 30_000);
+    }
+
+    private void appendLargeEvents(int firstIndex, int endIndex) {
         String note = "x".repeat(15_000);
-        for (int index = 0; index < 30_000; index++) {
+        for (int index = firstIndex; index < endIndex; index++) {
             group.sendAppend("e" + index, note);
             group.awaitAnswers(1);
         }

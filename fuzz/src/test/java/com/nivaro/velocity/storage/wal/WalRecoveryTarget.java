@@ -59,7 +59,7 @@ public final class WalRecoveryTarget implements FuzzTarget {
             writeGroup(messages.get(index), index + 1, group.slice().order(ByteOrder.LITTLE_ENDIAN));
         }
         Files.write(segmentPath, content);
-        WalRecovery recovery = new WalRecovery(Map.of(0, CHECKPOINT), Long.MAX_VALUE);
+        WalRecovery recovery = new WalRecovery(Map.of(0, CHECKPOINT), Long.MAX_VALUE, Long.MAX_VALUE);
         try {
             recovery.scanSegment(new Segment(1, SALT, segmentPath, content.length));
         } catch (IllegalStateException refusal) {

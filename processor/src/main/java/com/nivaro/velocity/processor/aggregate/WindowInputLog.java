@@ -2,19 +2,21 @@ package com.nivaro.velocity.processor.aggregate;
 
 import com.nivaro.velocity.processor.format.FormatVersions;
 import com.nivaro.velocity.processor.format.StateDigest;
+import com.nivaro.velocity.processor.memory.NativeChunks;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Collects the window inputs between two checkpoints. A chunk is a {@code u8} format version and inputs in the format
+ * Collects the window inputs between two checkpoints, off the heap. A chunk is a {@code u8} format version and inputs in the format
  * of {@link KeyWindows}. A length of 0 in place of an input is followed by the {@code var} base time of the next inputs.
  */
-public final class WindowInputLog {
+public final class WindowInputLog implements AutoCloseable {
     public static final int BASE_TIME_MARK = 0;
 
     private static final int VERSION = 3;
+    private static final byte[] CHUNK_HEADER = {VERSION};
 
     /** The format of release 0.1.0, which has no base times. */
     private static final int RELEASED_VERSION = 2;
@@ -31,8 +33,8 @@ public final class WindowInputLog {
 
     private long batchBaseTime = NO_BASE_TIME;
     private long batchExpiryTime;
-    private final ByteWriter openChunk = new ByteWriter();
-    private List<byte[]> chunks = new ArrayList<>();
+    private NativeChunks chunks = new NativeChunks();
+    private @Nullable NativeChunks frozenChunks;
     private long inputBytes;
     private long totalBytes;
 
@@ -80,13 +82,13 @@ public final class WindowInputLog {
     }
 
     void addInput(byte[] array, int offset, int length, long inputExpiryTime) {
-        if (openChunk.getSize() + length > CHUNK_BYTES) {
-            closeChunk();
+        if (chunks.getOpenChunkBytes() + length > CHUNK_BYTES) {
+            chunks.endChunk();
         }
-        if (openChunk.isEmpty()) {
-            openChunk.writeByte(VERSION);
+        if (chunks.getOpenChunkBytes() == 0) {
+            chunks.appendBytes(CHUNK_HEADER, 0, CHUNK_HEADER.length);
         }
-        openChunk.writeBytes(array, offset, length);
+        chunks.appendBytes(array, offset, length);
         inputBytes += length;
         totalBytes += length;
         expiryTime = Math.max(expiryTime, inputExpiryTime);
@@ -132,14 +134,22 @@ public final class WindowInputLog {
         return expiryTime;
     }
 
-    /** Returns the collected inputs and starts again with none. */
-    public List<byte[]> takeChunks() {
-        closeChunk();
-        List<byte[]> completed = chunks;
-        chunks = new ArrayList<>();
+    /** Returns the collected inputs, which are valid until {@link #releaseFrozenChunks}, and starts again with none. */
+    public List<byte[]> freezeChunks() {
+        releaseFrozenChunks();
+        chunks.endChunk();
+        frozenChunks = chunks;
+        chunks = new NativeChunks();
         inputBytes = 0;
         expiryTime = 0;
-        return completed;
+        return frozenChunks;
+    }
+
+    public void releaseFrozenChunks() {
+        if (frozenChunks != null) {
+            frozenChunks.close();
+            frozenChunks = null;
+        }
     }
 
     /** Returns a reader of the inputs in {@code chunk}. */
@@ -148,10 +158,9 @@ public final class WindowInputLog {
         return FormatVersions.readVersion(new ByteReader(chunk), version, "window chunk");
     }
 
-    private void closeChunk() {
-        if (!openChunk.isEmpty()) {
-            chunks.add(openChunk.toByteArray());
-            openChunk.clear();
-        }
+    @Override
+    public void close() {
+        chunks.close();
+        releaseFrozenChunks();
     }
 }

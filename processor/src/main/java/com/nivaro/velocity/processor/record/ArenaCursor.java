@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.record;
 
+import com.nivaro.velocity.processor.memory.BlockPool;
 import com.nivaro.velocity.processor.memory.RawMemory;
 
 /** Visits every put of a {@link RecordGeneration}. It copies one block of the arena at a time to the heap. */

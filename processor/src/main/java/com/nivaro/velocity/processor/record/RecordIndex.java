@@ -1,7 +1,8 @@
 package com.nivaro.velocity.processor.record;
 
-import static com.nivaro.velocity.processor.record.BlockPool.BLOCK_BYTES;
+import static com.nivaro.velocity.processor.memory.BlockPool.BLOCK_BYTES;
 
+import com.nivaro.velocity.processor.memory.BlockPool;
 import com.nivaro.velocity.processor.memory.RawMemory;
 import java.util.Arrays;
 

@@ -10,7 +10,8 @@ import java.util.function.Supplier;
  * read it until the partition completes the checkpoint.
  *
  * @param records the records written since the previous cut; owned and closed by the partition
- * @param windowChunks opaque window inputs since the previous cut, at most 1 MiB each, replayed in order at start
+ * @param windowChunks opaque window inputs since the previous cut, at most 1 MiB each, replayed in order at start;
+ *     owned and freed by the partition
  * @param windowExpiryTime {@code windowChunks} can be deleted once the {@code logTime} of a cut reaches this
  * @param logTime the log time up to which window inputs are obsolete: that of the cut, or earlier while long windows
  *     need them; see {@code WindowSnapshots}

@@ -65,6 +65,7 @@ public record PartitionComponents(
     public void close() {
         records.close();
         windows.close();
+        inputLog.close();
         outbox.close();
     }
 }

@@ -29,8 +29,8 @@ public interface LogStorage {
     void setSuspended(int peerId);
 
     /**
-     * Reads consecutive durable entries from {@code firstIndex} in the background: at least one, and then as many as
-     * fit {@code maxBytes}. The result is empty if that entry is no longer stored or is unreadable.
+     * Reads consecutive durable entries from {@code firstIndex} in the background: at least one, and no more than
+     * fit {@code maxBytes} otherwise. The result is empty if that entry is no longer stored or is unreadable.
      */
     void readEntries(long firstIndex, int maxBytes, Consumer<List<LogEntry>> callback);
 

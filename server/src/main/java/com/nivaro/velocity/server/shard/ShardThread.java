@@ -3,7 +3,6 @@ package com.nivaro.velocity.server.shard;
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.engine.ShardGauges;
 import com.nivaro.velocity.engine.host.ClientSession;
-import com.nivaro.velocity.engine.host.EngineOptions;
 import com.nivaro.velocity.engine.host.RecoveredPartition;
 import com.nivaro.velocity.engine.host.ShardConfig;
 import com.nivaro.velocity.engine.host.ShardHost;
@@ -148,7 +147,7 @@ public final class ShardThread implements ShardHost {
                 config.shardCount(),
                 new SecureRandom().nextLong(),
                 LogMemory.createRaftOptions(context.getLayout().getPartitionCount()),
-                EngineOptions.DEFAULTS);
+                LogMemory.createEngineOptions(context.getLayout().getPartitionCount()));
         shard = new Shard(shardConfig, this, partitions);
         shard.updateSchema(context.view().getSchema());
         shard.recordReachedEpoch(context.view().getState().serviceHistory().getReachedEpoch());

@@ -179,7 +179,8 @@ public final class NodeRecovery {
                 markerPath,
                 WalOptions.DEFAULT_SEGMENT_BYTES,
                 config.walSizeLimitBytes(),
-                LogMemory.getRecoveryBytes());
+                LogMemory.getRecoveryBytes(),
+                LogMemory.getOffsetBytes(config.layout().getPartitionCount()));
     }
 
     private static <T> void runInParallel(List<T> partitions, PartitionTask<T> task) throws IOException {

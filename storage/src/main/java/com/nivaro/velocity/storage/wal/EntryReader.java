@@ -3,6 +3,8 @@ package com.nivaro.velocity.storage.wal;
 import com.nivaro.velocity.raft.log.LogEntry;
 import com.nivaro.velocity.storage.file.DirectFiles;
 import com.nivaro.velocity.storage.wal.PartitionIndex.Location;
+import com.nivaro.velocity.storage.wal.PartitionIndex.UnlocatedRange;
+import com.nivaro.velocity.storage.wal.WalRecovery.RangeReader;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
@@ -31,6 +33,11 @@ final class EntryReader implements AutoCloseable {
     private final ThreadPoolExecutor executor;
     private final SegmentCache cache = new SegmentCache(CACHE_BYTES);
     private final FileWindow window = new FileWindow();
+    private final SegmentSearch search = new SegmentSearch();
+
+    private interface SegmentAction {
+        void readSegment(Segment segment, RangeReader reader) throws IOException;
+    }
 
     EntryReader(SegmentManager segments, ThreadFactory threadFactory) {
         this.segments = segments;
@@ -49,7 +56,17 @@ final class EntryReader implements AutoCloseable {
                 try {
                     List<Location> locations = index.findLocations(firstIndex, maxBytes);
                     while (entries.size() < locations.size()) {
-                        readFromSegment(partition, firstIndex, locations, entries);
+                        openSegment(
+                                locations.get(entries.size()).segmentNumber(),
+                                (segment, reader) ->
+                                        readLocations(partition, segment, reader, firstIndex, locations, entries));
+                    }
+                    UnlocatedRange range = locations.isEmpty() ? index.findUnlocatedRange(firstIndex) : null;
+                    if (range != null) {
+                        openSegment(
+                                range.segmentNumber(),
+                                (segment, reader) -> search.readEntries(
+                                        index, segment, reader, firstIndex, range, maxBytes, entries));
                     }
                 } catch (NoSuchFileException exception) {
                     LOGGER.debug("entries of partition {} were released while being read", partition, exception);
@@ -68,10 +85,7 @@ final class EntryReader implements AutoCloseable {
         executor.close();
     }
 
-    /** Extends {@code entries} by all that share a segment with the next one. */
-    private void readFromSegment(int partition, long firstIndex, List<Location> locations, List<LogEntry> entries)
-            throws IOException {
-        int segmentNumber = locations.get(entries.size()).segmentNumber();
+    private void openSegment(int segmentNumber, SegmentAction action) throws IOException {
         // In this order, because a segment can grow until it is sealed.
         boolean sealed = segments.isSealed(segmentNumber);
         Segment segment = segments.findSegment(segmentNumber);
@@ -84,26 +98,36 @@ final class EntryReader implements AutoCloseable {
                     .execute(cache::clear);
         }
         try (FileChannel channel = DirectFiles.openDirect(segment.path(), StandardOpenOption.READ)) {
-            for (Location location : locations.subList(entries.size(), locations.size())) {
-                if (location.segmentNumber() != segmentNumber) {
-                    return;
-                }
-                WalRecord record = WalRecord.read(
-                        sealed
-                                ? cache.readRange(segment, channel, location.offset(), location.length())
-                                : window.readRange(
-                                        channel,
-                                        location.offset(),
-                                        location.length(),
-                                        DirectFiles.BACKGROUND_REQUEST_BYTES));
-                if (record == null
-                        || record.type() != WalRecord.ENTRY
-                        || record.partition() != partition
-                        || record.index() != firstIndex + entries.size()) {
-                    throw new IOException("%s is damaged at offset %s".formatted(segment.path(), location.offset()));
-                }
-                entries.add(new LogEntry(record.index(), record.epoch(), record.payload()));
+            action.readSegment(
+                    segment,
+                    (offset, length, readAheadBytes) -> sealed
+                            ? cache.readRange(segment, channel, offset, length)
+                            : window.readRange(channel, offset, length, readAheadBytes));
+        }
+    }
+
+    /** Extends {@code entries} by those of the following locations that are in {@code segment}. */
+    private static void readLocations(
+            int partition,
+            Segment segment,
+            RangeReader reader,
+            long firstIndex,
+            List<Location> locations,
+            List<LogEntry> entries)
+            throws IOException {
+        for (Location location : locations.subList(entries.size(), locations.size())) {
+            if (location.segmentNumber() != segment.number()) {
+                return;
             }
+            WalRecord record = WalRecord.read(
+                    reader.readRange(location.offset(), location.length(), DirectFiles.BACKGROUND_REQUEST_BYTES));
+            if (record == null
+                    || record.type() != WalRecord.ENTRY
+                    || record.partition() != partition
+                    || record.index() != firstIndex + entries.size()) {
+                throw new IOException("%s is damaged at offset %s".formatted(segment.path(), location.offset()));
+            }
+            entries.add(new LogEntry(record.index(), record.epoch(), record.payload()));
         }
     }
 }

@@ -1,5 +1,8 @@
 package com.nivaro.velocity.storage.wal;
 
+import com.nivaro.velocity.storage.file.DirectFiles;
+import com.nivaro.velocity.storage.wal.WalRecovery.RangeReader;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,20 @@ record GroupHeader(long salt, long runId, long sequence, int bodyBytes, int body
                     .formatted(version, FORMAT_VERSION));
         }
         return new GroupHeader(source.getLong(), source.getLong(), source.getLong(), source.getInt(), source.getInt());
+    }
+
+    /** Reads the header at {@code offset}, or returns null if no group that fits into {@code segment} starts there. */
+    static @Nullable GroupHeader read(RangeReader reader, Segment segment, long offset, int readAheadBytes)
+            throws IOException {
+        GroupHeader header = read(reader.readRange(offset, BYTES, readAheadBytes), segment.salt());
+        return header == null || header.bodyBytes < 0 || offset + BYTES + header.bodyBytes > segment.sizeBytes()
+                ? null
+                : header;
+    }
+
+    /** Returns the distance to the next group. */
+    int getPaddedBytes() {
+        return DirectFiles.roundUpToBlock(BYTES + bodyBytes);
     }
 
     /** Writes the header at index 0 of {@code target}. */

@@ -6,28 +6,22 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The durable state of one partition's log: its hard state, and the location of each stored entry in 12 bytes. The
+ * The durable state of one partition's log: its hard state, the segment of each stored entry, and the offsets of the newest. The
  * writer and recovery both build it by applying records. Thread-safe.
  */
 final class PartitionIndex {
     static final int NO_SEGMENT = Integer.MAX_VALUE;
 
-    private static final int INITIAL_CAPACITY = 64;
-    private static final int INTS_PER_ENTRY = 3;
-    private static final int SEGMENT_FIELD = 0;
-    private static final int OFFSET_FIELD = 1;
-    private static final int LENGTH_FIELD = 2;
-
     /** Where the record of an entry is stored. */
     record Location(int segmentNumber, int offset, int length) {}
 
+    /** The entries up to {@code lastIndex} that are in one segment, at unknown offsets. */
+    record UnlocatedRange(int segmentNumber, long lastIndex) {}
+
     private final int partition;
     private final EpochHistory epochs = new EpochHistory();
-
-    /** A ring, addressed by entry index modulo its capacity. */
-    private int[] locations = new int[INITIAL_CAPACITY * INTS_PER_ENTRY];
-
-    private int capacity = INITIAL_CAPACITY;
+    private final EntrySegments segments = new EntrySegments();
+    private final EntryOffsets offsets;
     private long firstIndex = 1;
     private byte[] hardState = {};
     private boolean lost = true;
@@ -40,9 +34,15 @@ final class PartitionIndex {
     /** The detached log pins the segments up to this one. */
     private int lastDetachedSegment;
 
-    PartitionIndex(int partition, long checkpointIndex) {
+    /** {@code maxOffsetBytes} limits the memory of the entries' offsets. */
+    PartitionIndex(int partition, long checkpointIndex, long maxOffsetBytes) {
+        offsets = new EntryOffsets(maxOffsetBytes);
         this.partition = partition;
         this.checkpointIndex = checkpointIndex;
+    }
+
+    int getPartition() {
+        return partition;
     }
 
     /** Returns false, and changes nothing, if the record continues neither the stored log nor the checkpoint. */
@@ -52,7 +52,9 @@ final class PartitionIndex {
                 if (!moveEnd(record.index() - 1, record.previousEpoch())) {
                     return false;
                 }
-                appendLocation(record, segmentNumber, offset);
+                segments.putEntry(record.index(), segmentNumber);
+                offsets.putEntry(firstIndex, record.index(), offset, record.getStoredBytes());
+                epochs.appendEpoch(record.epoch());
             }
             case WalRecord.END_POSITION -> {
                 return moveEnd(record.index(), record.epoch())
@@ -90,19 +92,32 @@ final class PartitionIndex {
         }
     }
 
+    /** Returns no location if the entry {@code fromIndex} is not stored, or if it has a {@link #findUnlocatedRange}. */
     synchronized List<Location> findLocations(long fromIndex, int maxPayloadBytes) {
         List<Location> found = new ArrayList<>();
         long payloadBytes = 0;
-        for (long index = fromIndex; index >= firstIndex && index <= epochs.getLastIndex(); index++) {
-            int slot = getSlot(index, capacity);
-            payloadBytes += locations[slot + LENGTH_FIELD] - WalRecord.HEADER_BYTES;
+        for (long index = fromIndex; isStored(index) && offsets.hasEntry(index); index++) {
+            payloadBytes += offsets.getLength(index) - WalRecord.HEADER_BYTES;
             if (payloadBytes > maxPayloadBytes && !found.isEmpty()) {
                 break;
             }
-            found.add(new Location(
-                    locations[slot + SEGMENT_FIELD], locations[slot + OFFSET_FIELD], locations[slot + LENGTH_FIELD]));
+            found.add(new Location(segments.getSegment(index), offsets.getOffset(index), offsets.getLength(index)));
         }
         return found;
+    }
+
+    /** Returns the entries from {@code fromIndex} to the end of its segment, or null unless it is stored without an offset. */
+    synchronized @Nullable UnlocatedRange findUnlocatedRange(long fromIndex) {
+        return !isStored(fromIndex) || offsets.hasEntry(fromIndex)
+                ? null
+                : new UnlocatedRange(
+                        segments.getSegment(fromIndex),
+                        Math.min(epochs.getLastIndex(), segments.findNextSegmentIndex(fromIndex) - 1));
+    }
+
+    /** Returns whether {@code record}, which is of this partition, is an entry that no other has replaced. */
+    synchronized boolean hasEntry(WalRecord record) {
+        return record.type() == WalRecord.ENTRY && epochs.contains(record.index(), record.epoch());
     }
 
     synchronized void releaseEntries(long newCheckpointIndex, long newPeerNeededIndex) {
@@ -141,8 +156,10 @@ final class PartitionIndex {
     /** Forgets the entries of those segments that the checkpoint covers. */
     synchronized void dropSegmentsBefore(int segmentNumber) {
         while (firstIndex <= checkpointIndex && findSegment(firstIndex) < segmentNumber) {
-            firstIndex++;
+            long lastDroppedIndex = Math.min(checkpointIndex, epochs.getLastIndex());
+            firstIndex = Math.min(segments.findNextSegmentIndex(firstIndex), lastDroppedIndex + 1);
         }
+        segments.dropEntriesBefore(firstIndex);
     }
 
     synchronized EpochHistory copyEpochs() {
@@ -170,7 +187,11 @@ final class PartitionIndex {
 
     private int findSegment(long fromIndex) {
         long index = Math.max(fromIndex, firstIndex);
-        return index > epochs.getLastIndex() ? NO_SEGMENT : locations[getSlot(index, capacity) + SEGMENT_FIELD];
+        return index > epochs.getLastIndex() ? NO_SEGMENT : segments.getSegment(index);
+    }
+
+    private boolean isStored(long index) {
+        return index >= firstIndex && index <= epochs.getLastIndex();
     }
 
     // Logs that agree on the epoch at one index agree on everything before it, so a match holds across lost records.
@@ -186,26 +207,5 @@ final class PartitionIndex {
         }
         detachedEnd = null;
         return true;
-    }
-
-    private void appendLocation(WalRecord record, int segmentNumber, int offset) {
-        if (record.index() - firstIndex == capacity) {
-            int[] grown = new int[locations.length * 2];
-            for (long index = firstIndex; index < record.index(); index++) {
-                System.arraycopy(
-                        locations, getSlot(index, capacity), grown, getSlot(index, capacity * 2), INTS_PER_ENTRY);
-            }
-            locations = grown;
-            capacity *= 2;
-        }
-        int slot = getSlot(record.index(), capacity);
-        locations[slot + SEGMENT_FIELD] = segmentNumber;
-        locations[slot + OFFSET_FIELD] = offset;
-        locations[slot + LENGTH_FIELD] = record.getStoredBytes();
-        epochs.appendEpoch(record.epoch());
-    }
-
-    private static int getSlot(long index, int ringCapacity) {
-        return (int) (index & (ringCapacity - 1)) * INTS_PER_ENTRY;
     }
 }

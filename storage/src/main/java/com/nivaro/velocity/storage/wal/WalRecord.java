@@ -27,6 +27,8 @@ record WalRecord(byte type, int partition, long index, long epoch, long previous
 
     static final int HEADER_BYTES = 37;
 
+    private static final int LENGTH_OFFSET = 4;
+    private static final int PARTITION_OFFSET = 9;
     private static final byte[] NO_PAYLOAD = {};
 
     static WalRecord createEndPosition(int partition, long index, long epoch) {
@@ -67,6 +69,18 @@ record WalRecord(byte type, int partition, long index, long epoch, long previous
                 new byte[payloadLength]);
         source.get(record.payload);
         return record;
+    }
+
+    /** Skips the records of other partitions without verifying them. Returns null at the end of {@code source}, or at damage. */
+    static @Nullable WalRecord findNext(ByteBuffer source, int partition) {
+        while (source.remaining() >= HEADER_BYTES && source.getInt(source.position() + PARTITION_OFFSET) != partition) {
+            int payloadLength = source.getInt(source.position() + LENGTH_OFFSET);
+            if (payloadLength < 0 || payloadLength > source.remaining() - HEADER_BYTES) {
+                return null;
+            }
+            source.position(source.position() + HEADER_BYTES + payloadLength);
+        }
+        return read(source);
     }
 
     static int computeChecksum(ByteBuffer buffer, int offset, int length) {

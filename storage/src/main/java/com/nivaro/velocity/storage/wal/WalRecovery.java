@@ -46,15 +46,16 @@ final class WalRecovery {
         /** The end of the log according to its last record, even after a gap. */
         LogPosition end = LogPosition.START;
 
-        PartitionScan(int partition, LogPosition checkpoint, AtomicLong remainingBytes) {
+        PartitionScan(int partition, LogPosition checkpoint, AtomicLong remainingBytes, long maxOffsetBytes) {
             this.checkpoint = checkpoint;
             entries = new RecoveredEntries(checkpoint.index(), remainingBytes);
-            index = new PartitionIndex(partition, checkpoint.index());
+            index = new PartitionIndex(partition, checkpoint.index(), maxOffsetBytes);
         }
     }
 
     private final Map<Integer, PartitionScan> scans = new HashMap<>();
     private final AtomicLong remainingBytes;
+    private final long maxOffsetBytes;
     private final FileWindow window = new FileWindow();
     private @Nullable GroupHeader lastGroup;
     private boolean damagedAfterPreamble;
@@ -69,10 +70,11 @@ final class WalRecovery {
         ByteBuffer readRange(long offset, int length, int readAheadBytes) throws IOException;
     }
 
-    WalRecovery(Map<Integer, LogPosition> checkpoints, long maxRecoveredBytes) {
+    WalRecovery(Map<Integer, LogPosition> checkpoints, long maxRecoveredBytes, long maxOffsetBytes) {
+        this.maxOffsetBytes = maxOffsetBytes;
         remainingBytes = new AtomicLong(maxRecoveredBytes);
         checkpoints.forEach((partition, checkpoint) ->
-                scans.put(partition, new PartitionScan(partition, checkpoint, remainingBytes)));
+                scans.put(partition, new PartitionScan(partition, checkpoint, remainingBytes, maxOffsetBytes)));
     }
 
     /** Applies the valid groups of {@code segment}, makes them durable, and returns whether there were any. */
@@ -190,10 +192,8 @@ final class WalRecovery {
         GroupHeader header;
         ByteBuffer body;
         try {
-            header = GroupHeader.read(reader.readRange(offset, GroupHeader.BYTES, readAheadBytes), segment.salt());
-            if (header == null
-                    || header.bodyBytes() < 0
-                    || offset + GroupHeader.BYTES + header.bodyBytes() > segment.sizeBytes()) {
+            header = GroupHeader.read(reader, segment, offset, readAheadBytes);
+            if (header == null) {
                 return 0;
             }
             body = reader.readRange(offset + GroupHeader.BYTES, header.bodyBytes(), readAheadBytes);
@@ -227,13 +227,13 @@ final class WalRecovery {
         // A preamble lists every partition, so it also stands for the removals in recycled segments.
         removedPartitions.forEach(this::discardScan);
         lastGroup = header;
-        return DirectFiles.roundUpToBlock(GroupHeader.BYTES + header.bodyBytes());
+        return header.getPaddedBytes();
     }
 
     private void discardScan(int partition) {
         PartitionScan scan = Objects.requireNonNull(scans.get(partition));
         scan.entries.truncateAfter(0);
-        scans.put(partition, new PartitionScan(partition, scan.checkpoint, remainingBytes));
+        scans.put(partition, new PartitionScan(partition, scan.checkpoint, remainingBytes, maxOffsetBytes));
     }
 
     private void applyRecord(WalRecord record, int segmentNumber, int offset) {

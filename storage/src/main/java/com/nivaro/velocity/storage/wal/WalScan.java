@@ -20,7 +20,7 @@ public final class WalScan {
     private WalScan(WalOptions options, Map<Integer, LogPosition> checkpoints) {
         this.options = options;
         pool = new SegmentPool(options);
-        recovery = new WalRecovery(checkpoints, options.maxRecoveredBytes());
+        recovery = new WalRecovery(checkpoints, options.maxRecoveredBytes(), options.maxOffsetBytes());
     }
 
     /** Reads every segment. {@code checkpoints} has the durable checkpoint of each partition of this node. */

@@ -30,6 +30,7 @@ public final class WriteAheadLog implements AutoCloseable {
     private final ExecutorService writerThread;
     private final ExecutorService maintenanceThread;
     private final boolean wasDamaged;
+    private final long maxOffsetBytes;
     private volatile boolean closed;
 
     private interface IoTask {
@@ -45,6 +46,7 @@ public final class WriteAheadLog implements AutoCloseable {
         marker = MarkerFile.open(scan.options.markerPath());
         recoveredLogs = new ConcurrentHashMap<>(recovery.completeRecovery(marker));
         indexes = recovery.getIndexes();
+        maxOffsetBytes = scan.options.maxOffsetBytes();
         wasDamaged = recovery.hasFoundDamage();
         segments = new SegmentManager(scan.options, scan.pool, scan.usedSegments, indexes.values());
         writer = new GroupWriter(segments, indexes, marker, recovery.getLastSequence());
@@ -76,7 +78,7 @@ public final class WriteAheadLog implements AutoCloseable {
 
     /** Adds the empty log of a replica that comes to this node, before {@link ShardLog#openPartition}. */
     public RecoveredLog createPartition(int partition) {
-        if (indexes.putIfAbsent(partition, new PartitionIndex(partition, 0)) != null) {
+        if (indexes.putIfAbsent(partition, new PartitionIndex(partition, 0, maxOffsetBytes)) != null) {
             throw new IllegalStateException("partition=%s is already in the log".formatted(partition));
         }
         return copyEvidence.annotateLog(new RecoveredLog(new byte[0], List.of(), RecoveredLog.Condition.LOST));

@@ -39,6 +39,7 @@ final class WalFixture implements AutoCloseable {
     final List<LogStorage> logs = new ArrayList<>();
     final List<RecoveredLog> recovered = new ArrayList<>();
     long sizeLimitBytes = 1 << 30;
+    long maxOffsetBytes = Long.MAX_VALUE;
     WriteAheadLog log;
     ShardLog shard;
 
@@ -88,7 +89,8 @@ final class WalFixture implements AutoCloseable {
     void restart() throws IOException {
         close();
         WalScan scan = WalScan.scanDirectory(
-                new WalOptions(directory, markerPath, SEGMENT_BYTES, sizeLimitBytes), checkpoints);
+                new WalOptions(directory, markerPath, SEGMENT_BYTES, sizeLimitBytes, Long.MAX_VALUE, maxOffsetBytes),
+                checkpoints);
         detachedPartitions.forEach(scan::retainDetachedLog);
         log = WriteAheadLog.open(scan, (thread, failure) -> failures.add(failure));
         shard = log.openShard(Runnable::run, () -> {});

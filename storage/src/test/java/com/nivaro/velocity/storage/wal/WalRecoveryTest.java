@@ -84,7 +84,7 @@ class WalRecoveryTest {
     /** Every read that includes {@code failingOffset} fails with {@code message}. */
     private Map<Integer, RecoveredLog> recoverLogs(long maxRecoveredBytes, long failingOffset, String message)
             throws IOException {
-        var recovery = new WalRecovery(wal.checkpoints, maxRecoveredBytes);
+        var recovery = new WalRecovery(wal.checkpoints, maxRecoveredBytes, Long.MAX_VALUE);
         var pool = new SegmentPool(new WalOptions(wal.directory, wal.markerPath, SEGMENT_BYTES, 0));
         for (Segment segment : pool.loadDirectory()) {
             recovery.scanSegment(segment, reader -> (offset, length, readAheadBytes) -> {

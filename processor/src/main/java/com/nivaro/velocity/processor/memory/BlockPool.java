@@ -1,6 +1,5 @@
-package com.nivaro.velocity.processor.record;
+package com.nivaro.velocity.processor.memory;
 
-import com.nivaro.velocity.processor.memory.NativeMemory;
 import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -9,11 +8,11 @@ import java.util.Objects;
 import java.util.SequencedSet;
 
 /**
- * Divides huge pages into the blocks of all record generations, so that a small generation stays small and a large one
+ * Divides huge pages into the blocks of all record generations and window inputs, so that a small set of them stays small and a large one
  * takes no page faults. A page returns to {@link NativeMemory} with its last block. Thread-safe.
  */
-final class BlockPool {
-    static final int BLOCK_BYTES = NativeMemory.HUGE_PAGE_BYTES / Long.SIZE;
+public final class BlockPool {
+    public static final int BLOCK_BYTES = NativeMemory.HUGE_PAGE_BYTES / Long.SIZE;
 
     private static final Map<Long, Page> PAGES_BY_ADDRESS = new HashMap<>();
     private static final SequencedSet<Page> PAGES_WITH_FREE_BLOCKS = new LinkedHashSet<>();
@@ -26,13 +25,13 @@ final class BlockPool {
     private BlockPool() {}
 
     /** Returns the address of a block with undefined content. Only blocks of {@link #BLOCK_BYTES} are pooled. */
-    static long acquireBlock(int byteCount) {
+    public static long acquireBlock(int byteCount) {
         return byteCount == BLOCK_BYTES
                 ? acquirePooledBlock()
                 : NativeMemory.allocate(byteCount).address();
     }
 
-    static void releaseBlock(long address, int byteCount) {
+    public static void releaseBlock(long address, int byteCount) {
         if (byteCount == BLOCK_BYTES) {
             releasePooledBlock(address);
         } else {
