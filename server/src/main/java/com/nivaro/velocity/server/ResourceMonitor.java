@@ -16,12 +16,14 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +31,8 @@ import org.slf4j.LoggerFactory;
 /** Samples a node's disk and memory in the background, so that shards can consult them without blocking. */
 final class ResourceMonitor implements NodeResources {
     private static final Logger LOGGER = LoggerFactory.getLogger(ResourceMonitor.class);
+
+    private static final Pattern PARTITION_NAME = Pattern.compile("partition-(\\d{1,4})");
 
     /** The room for a repair takes at most the reciprocal of this of the volume. */
     private static final int REPAIR_RESERVE_DIVISOR = 5;
@@ -138,22 +142,34 @@ final class ResourceMonitor implements NodeResources {
                 Math.clamp(NativeMemory.getAllocatedBytes() / 2, MIN_PAGE_RESERVE_BYTES, MAX_PAGE_RESERVE_BYTES));
     }
 
+    /** Visits each file once. */
     void measureStateDirectory() {
-        stateDiskBytes = measureBytes(stateDirectory.toFile());
-        repairReserveBytes = Math.min(
-                maxRepairReserveBytes,
-                listFiles(stateDirectory.toFile(), "partition-\\d+")
-                        .flatMap(partition -> listFiles(partition, "store-\\d+"))
-                        .mapToLong(ResourceMonitor::measureBytes)
-                        .max()
-                        .orElse(0));
-        diskReport = createDiskReport(listFiles(stateDirectory.toFile(), "partition-\\d{1,4}")
-                .collect(Collectors.toMap(
-                        partition -> Integer.valueOf(partition.getName().substring("partition-".length())),
-                        partition -> listFiles(partition, "store-\\d+|incoming")
-                                .mapToLong(ResourceMonitor::measureBytes)
-                                .max()
-                                .orElse(0))));
+        long totalBytes = 0;
+        long largestStoreBytes = 0;
+        Map<Integer, Long> bytesByPartition = new HashMap<>();
+        for (File directory : listFiles(stateDirectory.toFile())) {
+            Matcher name = PARTITION_NAME.matcher(directory.getName());
+            if (!name.matches()) {
+                totalBytes += measureBytes(directory);
+                continue;
+            }
+            long partitionBytes = 0;
+            for (File child : listFiles(directory)) {
+                long childBytes = measureBytes(child);
+                totalBytes += childBytes;
+                boolean isStore = child.getName().matches("store-\\d+");
+                if (isStore) {
+                    largestStoreBytes = Math.max(largestStoreBytes, childBytes);
+                }
+                if (isStore || child.getName().equals("incoming")) {
+                    partitionBytes = Math.max(partitionBytes, childBytes);
+                }
+            }
+            bytesByPartition.put(Integer.valueOf(name.group(1)), partitionBytes);
+        }
+        stateDiskBytes = totalBytes;
+        repairReserveBytes = Math.min(maxRepairReserveBytes, largestStoreBytes);
+        diskReport = createDiskReport(bytesByPartition);
     }
 
     /** Returns the last measurement, whose free space and sizes are of the same moment. */
@@ -174,9 +190,8 @@ final class ResourceMonitor implements NodeResources {
         return baseReserveBytes + repairReserveBytes;
     }
 
-    private static Stream<File> listFiles(File directory, String nameRegex) {
-        return Stream.ofNullable(directory.listFiles((_, name) -> name.matches(nameRegex)))
-                .flatMap(Arrays::stream);
+    private static File[] listFiles(File directory) {
+        return Objects.requireNonNullElse(directory.listFiles(), new File[0]);
     }
 
     /** Uses {@link File}, which counts a concurrently deleted file as empty instead of throwing. */

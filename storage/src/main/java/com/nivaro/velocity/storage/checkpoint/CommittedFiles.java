@@ -5,6 +5,7 @@ import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.IoErrorKind;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -33,6 +34,9 @@ final class CommittedFiles implements AutoCloseable {
 
     private volatile Manifest manifest;
 
+    /** As of the last update, so that a shard thread that reads them does no work per file. */
+    private volatile Map<String, Long> counters = Map.of();
+
     /** False from an attempt to replace the manifest until one succeeds; the disk may then hold either version. */
     private boolean isManifestDurable = true;
 
@@ -54,7 +58,7 @@ final class CommittedFiles implements AutoCloseable {
         Directories.syncPath(paths.root());
         paths.deleteObsoleteFiles(manifest.storeNumber());
         try {
-            store = openDirectory(manifest);
+            replaceStore(openDirectory(manifest));
         } catch (DamagedStoreException damage) {
             openFailure = damage;
             damageRecord.recordDamage(damage);
@@ -63,6 +67,10 @@ final class CommittedFiles implements AutoCloseable {
 
     Manifest getManifest() {
         return manifest;
+    }
+
+    Map<String, Long> getCounters() {
+        return counters;
     }
 
     /** Returns the open files, or null. Does not block, so a replacement may close them at any time. */
@@ -98,6 +106,7 @@ final class CommittedFiles implements AutoCloseable {
                 }
                 throw failure;
             }
+            counters = current.computeCounters(manifest);
             deleteObsoleteFiles(current, manifest);
             return result;
         });
@@ -201,6 +210,7 @@ final class CommittedFiles implements AutoCloseable {
 
     private void replaceStore(@Nullable StoreDirectory next) {
         StoreDirectory previous = store;
+        counters = next == null ? Map.of() : next.computeCounters(manifest);
         storeLock.writeLock().lock();
         try {
             store = next;

@@ -184,10 +184,8 @@ public final class PartitionStore implements CheckpointContent, AutoCloseable {
     public void addCounters(Map<String, Long> counters) {
         StoreDirectory current = files.findDirectory();
         if (current != null) {
-            current.history().addCounters(counters);
-            files.getManifest()
-                    .windowSegments()
-                    .forEach(segment -> counters.merge("stored_window_bytes", segment.byteCount(), Long::sum));
+            files.getCounters().forEach((name, value) -> counters.merge(name, value, Long::sum));
+            counters.merge("dictionary_memory_bytes", current.history().getDictionaryBytes(), Long::sum);
         }
     }
 

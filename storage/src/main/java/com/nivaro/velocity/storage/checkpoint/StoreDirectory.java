@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** The directory of the files that a {@link Manifest} refers to: the history store and the window segments. */
@@ -43,6 +44,14 @@ record StoreDirectory(Path path, HistoryStore history) implements AutoCloseable 
                 segments,
                 previous.history(),
                 new StoredCheckpoint(point, cut.encodeMetadata()));
+    }
+
+    /** Returns the figures of the files of the committed {@code manifest}, in a time that grows with their number. */
+    Map<String, Long> computeCounters(Manifest manifest) {
+        Map<String, Long> counters = history.computeCounters();
+        manifest.windowSegments()
+                .forEach(segment -> counters.merge("stored_window_bytes", segment.byteCount(), Long::sum));
+        return counters;
     }
 
     /** Returns the files that neither the committed {@code manifest} nor a lookup or merge needs. */

@@ -25,6 +25,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -248,8 +249,9 @@ public final class HistoryStore implements AutoCloseable {
         return names;
     }
 
-    /** Adds this store's figures to the sums in {@code counters}. */
-    public void addCounters(Map<String, Long> counters) {
+    /** Returns the figures of the stored files. It visits every file, and takes the lock of the filters. */
+    public Map<String, Long> computeCounters() {
+        Map<String, Long> counters = new HashMap<>();
         HistoryState current = state;
         long segmentBytes = 0;
         for (Segment segment : current.segments().segments()) {
@@ -262,7 +264,12 @@ public final class HistoryStore implements AutoCloseable {
         counters.merge("stored_index_bytes", sumLengths(current.index().listFiles()), Long::sum);
         counters.merge("index_run_count", (long) current.index().countRuns(), Long::sum);
         counters.merge("merge_backlog_count", index.countMergeBacklog(this::isDeleted), Long::sum);
-        counters.merge("dictionary_memory_bytes", segments.getDictionaryBytes(), Long::sum);
+        return counters;
+    }
+
+    /** Returns the size of the dictionaries in memory. Does not block. */
+    public long getDictionaryBytes() {
+        return segments.getDictionaryBytes();
     }
 
     /** Cancels running maintenance. No lookup or update may be running. */

@@ -11,6 +11,7 @@ import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
+import com.nivaro.velocity.storage.history.index.FilterCache;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -120,6 +121,10 @@ final class StoreFixture implements AutoCloseable {
 
     void runMaintenance() throws IOException {
         while (store.tryRunMaintenance()) {}
+    }
+
+    FilterCache getFilterCache() {
+        return storage.getFilterCache();
     }
 
     long getCounter(String name) {

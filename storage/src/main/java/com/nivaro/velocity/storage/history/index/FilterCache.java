@@ -28,6 +28,7 @@ public final class FilterCache {
     /** The number of planes that each published filter should have, or 0 until the next plan. */
     private final Map<SliceFilter, Integer> plannedCounts = new LinkedHashMap<>();
 
+    private volatile long loadedBytes;
     private long budgetBytes;
     private boolean isPlanStale;
     /** The last planes of every filter that stay on disk whatever the budget, because few keys reach the filters. */
@@ -50,10 +51,9 @@ public final class FilterCache {
         budgetBytes = requireBudget(byteCount);
     }
 
-    public synchronized long getLoadedBytes() {
-        return plannedCounts.keySet().stream()
-                .mapToLong(filter -> filter.getLoaded().getByteCount())
-                .sum();
+    /** Returns the size of the planes in memory, as of the last change of the filters or {@link #rebalance}. Does not block. */
+    public long getLoadedBytes() {
+        return loadedBytes;
     }
 
     /**
@@ -62,6 +62,14 @@ public final class FilterCache {
      * RunIndex#getFilterFailure}; after another failure, the next call tries again.
      */
     public boolean rebalance(Pacer pacer) throws InterruptedIOException {
+        try {
+            return adjustPlanes(pacer);
+        } finally {
+            updateLoadedBytes();
+        }
+    }
+
+    private boolean adjustPlanes(Pacer pacer) throws InterruptedIOException {
         synchronized (rebalanceLock) {
             Plane best = null;
             int bestPlannedCount = 0;
@@ -110,6 +118,13 @@ public final class FilterCache {
         removed.forEach(plannedCounts::remove);
         added.forEach(filter -> plannedCounts.put(filter, 0));
         isPlanStale |= !removed.isEmpty() || !added.isEmpty();
+        updateLoadedBytes();
+    }
+
+    private synchronized void updateLoadedBytes() {
+        loadedBytes = plannedCounts.keySet().stream()
+                .mapToLong(filter -> filter.getLoaded().getByteCount())
+                .sum();
     }
 
     private synchronized Map<SliceFilter, Integer> getPlan() {
