@@ -55,10 +55,10 @@ public record Requests(Schema schema, int streamId) {
         if (time != null) {
             body.writeVarLong(time);
         }
-        int decisionId = getDecisionId(name);
+        int decisionIndex = getDecisionIndex(name);
         List<FieldDefinition> definitions =
-                getStream().decisions().get(decisionId).parameters();
-        body.writeVarLong(decisionId)
+                getStream().decisions().get(decisionIndex).parameters();
+        body.writeVarLong(decisionIndex)
                 .writeSizedBytes(
                         writeFields(new ByteWriter(), definitions, parameters).toByteArray());
         return writeFields(body, getStream().fields(), fields).toByteArray();
@@ -70,13 +70,13 @@ public record Requests(Schema schema, int streamId) {
 
     public byte[] encodeDecision(
             String name, String idempotencyKey, String key, @Nullable String eventId, Map<String, ?> parameters) {
-        int decisionId = getDecisionId(name);
-        ByteWriter body = new ByteWriter().writeVarLong(streamId).writeVarLong(decisionId);
+        int decisionIndex = getDecisionIndex(name);
+        ByteWriter body = new ByteWriter().writeVarLong(streamId).writeVarLong(decisionIndex);
         writeText(writeText(body, idempotencyKey), key).writeBoolean(eventId != null);
         if (eventId != null) {
             writeText(body, eventId);
         }
-        return writeFields(body, getStream().decisions().get(decisionId).parameters(), parameters)
+        return writeFields(body, getStream().decisions().get(decisionIndex).parameters(), parameters)
                 .toByteArray();
     }
 
@@ -107,7 +107,7 @@ public record Requests(Schema schema, int streamId) {
         return writeText(new ByteWriter(), text).toByteArray();
     }
 
-    private int getDecisionId(String name) {
+    private int getDecisionIndex(String name) {
         return getStream().decisions().stream()
                 .map(DecisionDefinition::name)
                 .toList()

@@ -71,7 +71,7 @@ public final class SchemaChanges {
                     previous == null || previous.isDropped() ? null : previous.fingerprint(),
                     decision.isDropped() ? null : decision.fingerprint());
         }
-        addDifference("required_decision", after.name(), before.requiredDecisionId(), after.requiredDecisionId());
+        addDifference("required_decision", after.name(), before.requiredDecisionIndex(), after.requiredDecisionIndex());
         addDifference("retention", after.name(), before.retentionMillis(), after.retentionMillis());
     }
 

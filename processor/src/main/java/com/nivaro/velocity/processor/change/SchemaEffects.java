@@ -176,13 +176,13 @@ public final class SchemaEffects {
                 addEffect(null, "new requests for %s.%s get unknown_decision", stream.name(), decision.name());
             }
         }
-        if (declared.requiredDecisionId() != stream.requiredDecisionId()
-                && declared.requiredDecisionId() != StreamDefinition.NO_DECISION) {
+        if (declared.requiredDecisionIndex() != stream.requiredDecisionIndex()
+                && declared.requiredDecisionIndex() != StreamDefinition.NO_DECISION) {
             addEffect(
                     null,
                     "appends to %s are refused unless they name the decision %s",
                     stream.name(),
-                    declared.decisions().get(declared.requiredDecisionId()).name());
+                    declared.decisions().get(declared.requiredDecisionIndex()).name());
         }
         if (Retentions.isShortened(before, declared)) {
             addEffect(

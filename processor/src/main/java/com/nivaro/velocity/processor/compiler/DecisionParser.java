@@ -32,15 +32,15 @@ public final class DecisionParser {
         if (reference == null) {
             return StreamDefinition.NO_DECISION;
         }
-        int decisionId =
+        int decisionIndex =
                 decisions.stream().map(DecisionDefinition::name).toList().indexOf(reference.getText());
-        if (decisionId < 0
-                || decisions.get(decisionId).isDropped()
-                || decisions.get(decisionId).target() != DecisionTarget.APPEND) {
+        if (decisionIndex < 0
+                || decisions.get(decisionIndex).isDropped()
+                || decisions.get(decisionIndex).target() != DecisionTarget.APPEND) {
             throw reference.createError(
                     "the stream has no decision %s with target: append".formatted(reference.getText()));
         }
-        return decisionId;
+        return decisionIndex;
     }
 
     /** {@code previous} is the decision of that name in the previous version of the schema. */

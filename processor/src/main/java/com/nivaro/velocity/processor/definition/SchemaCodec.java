@@ -106,7 +106,7 @@ public final class SchemaCodec {
                 .writeList(stream.keys(), (key, out) -> writeKey(key, zones, out))
                 .writeList(stream.stateFields(), FieldCodec::writeField)
                 .writeList(stream.decisions(), DecisionCodec::writeDecision)
-                .writeVarLong(stream.requiredDecisionId() + 1L)
+                .writeVarLong(stream.requiredDecisionIndex() + 1L)
                 .writeVarLong(stream.retentionMillis());
         stream.hashAlgorithm().write(writer);
     }
@@ -120,8 +120,8 @@ public final class SchemaCodec {
         List<FieldDefinition> stateFields = FieldCodec.readFields(reader);
         List<DecisionDefinition> decisions =
                 reader.readList(new DecisionCodec(fields, stateFields, keys.getFirst())::readDecision);
-        int requiredDecisionId = reader.readVarInt() - 1;
-        FieldCodec.requireValid(requiredDecisionId < decisions.size(), "required decision");
+        int requiredDecisionIndex = reader.readVarInt() - 1;
+        FieldCodec.requireValid(requiredDecisionIndex < decisions.size(), "required decision");
         return new StreamDefinition(
                 streamId,
                 name,
@@ -129,7 +129,7 @@ public final class SchemaCodec {
                 keys,
                 stateFields,
                 decisions,
-                requiredDecisionId,
+                requiredDecisionIndex,
                 reader.readVarLong(),
                 HashAlgorithm.read(reader));
     }

@@ -8,7 +8,7 @@ import java.util.List;
  * A stream of events. The index of a field, key or decision is its id, and the first key is the primary key.
  *
  * @param stateFields the values that decisions keep for each primary key
- * @param requiredDecisionId the decision that every append must name, or {@link #NO_DECISION}
+ * @param requiredDecisionIndex the decision that every append must name, or {@link #NO_DECISION}
  * @param retentionMillis how long after its time an event is stored, or {@link #NO_RETENTION}
  * @param hashAlgorithm of its sensitive values; it never changes
  */
@@ -19,7 +19,7 @@ public record StreamDefinition(
         List<KeyDefinition> keys,
         List<FieldDefinition> stateFields,
         List<DecisionDefinition> decisions,
-        int requiredDecisionId,
+        int requiredDecisionIndex,
         long retentionMillis,
         HashAlgorithm hashAlgorithm) {
     public static final int NO_DECISION = -1;
@@ -43,12 +43,28 @@ public record StreamDefinition(
         List<DecisionDefinition> newDecisions =
                 decisions.stream().map(DecisionDefinition::withoutFingerprint).toList();
         return new StreamDefinition(
-                id, name, fields, keys, stateFields, newDecisions, requiredDecisionId, retentionMillis, hashAlgorithm);
+                id,
+                name,
+                fields,
+                keys,
+                stateFields,
+                newDecisions,
+                requiredDecisionIndex,
+                retentionMillis,
+                hashAlgorithm);
     }
 
     public StreamDefinition withKeys(List<KeyDefinition> newKeys) {
         return new StreamDefinition(
-                id, name, fields, newKeys, stateFields, decisions, requiredDecisionId, retentionMillis, hashAlgorithm);
+                id,
+                name,
+                fields,
+                newKeys,
+                stateFields,
+                decisions,
+                requiredDecisionIndex,
+                retentionMillis,
+                hashAlgorithm);
     }
 
     public SchemaDescriptor.Stream toDescriptor() {

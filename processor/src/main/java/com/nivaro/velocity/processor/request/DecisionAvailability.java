@@ -16,14 +16,14 @@ import java.util.List;
  */
 public record DecisionAvailability(PartitionWindows windows) {
     /** Writes the refusal as a command and returns true, unless the decision can run at {@code timeMillis} and later. */
-    boolean tryWriteRefusal(StreamDefinition stream, int decisionId, long timeMillis, ByteWriter entry) {
-        DecisionDefinition decision = stream.decisions().get(decisionId);
+    boolean tryWriteRefusal(StreamDefinition stream, int decisionIndex, long timeMillis, ByteWriter entry) {
+        DecisionDefinition decision = stream.decisions().get(decisionIndex);
         Schema schema = windows.getSchema();
         if (decision.isDropped()
                 && !schema.getDeclaredStreams()
                         .get(stream.id())
                         .decisions()
-                        .get(decisionId)
+                        .get(decisionIndex)
                         .isDropped()) {
             CommandType.writeRefusal(
                     ErrorCode.AGGREGATE_INCOMPLETE,

@@ -94,13 +94,13 @@ public record PreparedAppend(
         return true;
     }
 
-    /** Returns why this event, if it is new and names {@code decisionId}, is refused; or null. */
+    /** Returns why this event, if it is new and names {@code decisionIndex}, is refused; or null. */
     @Nullable
-    String findViolation(int decisionId, long timeMillis) {
-        int requiredDecisionId = stream.requiredDecisionId();
-        if (requiredDecisionId != StreamDefinition.NO_DECISION && decisionId != requiredDecisionId) {
+    String findViolation(int decisionIndex, long timeMillis) {
+        int requiredDecisionIndex = stream.requiredDecisionIndex();
+        if (requiredDecisionIndex != StreamDefinition.NO_DECISION && decisionIndex != requiredDecisionIndex) {
             return "decision must be %s: it is the required_decision of stream %s"
-                    .formatted(stream.decisions().get(requiredDecisionId).name(), stream.name());
+                    .formatted(stream.decisions().get(requiredDecisionIndex).name(), stream.name());
         }
         return findTimeViolation(timeMillis);
     }

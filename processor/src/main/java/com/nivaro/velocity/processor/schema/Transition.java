@@ -49,12 +49,12 @@ record Transition(List<StreamDefinition> serving, List<StreamDefinition> declare
         return IntStream.range(0, after.decisions().size())
                 .anyMatch(id -> readsComputation(after, id, computation)
                         && (!readsComputation(before, id, computation)
-                                || (id == after.requiredDecisionId() && id != before.requiredDecisionId())));
+                                || (id == after.requiredDecisionIndex() && id != before.requiredDecisionIndex())));
     }
 
-    private static boolean readsComputation(StreamDefinition stream, int decisionId, Computation computation) {
-        List<String> names = decisionId < stream.decisions().size()
-                ? stream.decisions().get(decisionId).listAggregateNames()
+    private static boolean readsComputation(StreamDefinition stream, int decisionIndex, Computation computation) {
+        List<String> names = decisionIndex < stream.decisions().size()
+                ? stream.decisions().get(decisionIndex).listAggregateNames()
                 : List.of();
         return stream.getPrimaryKey().aggregates().stream()
                 .filter(aggregate -> names.contains(aggregate.name()))
@@ -79,7 +79,7 @@ record Transition(List<StreamDefinition> serving, List<StreamDefinition> declare
                         (served, decision) ->
                                 served.withParameters(extendFields(served.parameters(), decision.parameters())),
                         DecisionDefinition::toDropped),
-                before.requiredDecisionId(),
+                before.requiredDecisionIndex(),
                 before.retentionMillis(),
                 before.hashAlgorithm());
     }
