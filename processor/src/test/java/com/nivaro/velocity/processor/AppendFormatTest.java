@@ -46,7 +46,7 @@ class AppendFormatTest {
             for (int index = 0; index < 4; index++) {
                 byte[] request = requests.encodeAppend("e" + index, "c1", index % 2 == 0 ? NOW - 9 : null, FIELDS);
                 request[1] |= (byte) (index < 2 ? 0 : RequestFlags.EXCLUDE_CURRENT);
-                ByteWriter entry = ReleasedCommands.writeAppend(request, TestReplica.beginEntry(NOW));
+                ByteWriter entry = V010Commands.writeAppend(request, TestReplica.beginEntry(NOW));
                 assertThat(released.applyAsOwner(entry).getFirst().answer())
                         .isEqualTo(current.executeWrite(FrameType.APPEND, request, NOW)
                                 .getArray());
@@ -60,9 +60,9 @@ class AppendFormatTest {
         try (TestReplica owner = new TestReplica(SCHEMA, 0, 1, 1);
                 TestReplica follower = new TestReplica(SCHEMA, 0, 1, 2)) {
             ByteWriter released = TestReplica.beginEntry(NOW);
-            ReleasedCommands.writeAppend(requests.encodeAppend("e0", "c1", NOW, FIELDS), released);
-            ReleasedCommands.writeDigest(0, 0, released);
-            ReleasedCommands.writeDigest(2, 12_345, released);
+            V010Commands.writeAppend(requests.encodeAppend("e0", "c1", NOW, FIELDS), released);
+            V010Commands.writeDigest(0, 0, released);
+            V010Commands.writeDigest(2, 12_345, released);
             owner.applyEntry(released, null);
             follower.applyEntry(released, null);
             // A replica that restores a checkpoint of 0.1.0 at this offset has this digest too.

@@ -118,18 +118,18 @@ class CommandBytesTest {
     }
 
     private void logCommandsOfRelease010() {
-        logEntry("0.1.0 append", entry -> ReleasedCommands.writeAppend(encodeAppend("old1", "c0", 60), entry));
+        logEntry("0.1.0 append", entry -> V010Commands.writeAppend(encodeAppend("old1", "c0", 60), entry));
         logEntry("0.1.0 delivery", this::writeDeliveryOfRelease010);
         logEntry("0.1.0 guarded appends", entry -> {
-            ReleasedCommands.writeAppend(encodeGuardedAppend("old2", "c8", 60), entry);
-            ReleasedCommands.writeAppend(encodeGuardedAppend("old3", "c0", 600), entry);
+            V010Commands.writeAppend(encodeGuardedAppend("old2", "c8", 60), entry);
+            V010Commands.writeAppend(encodeGuardedAppend("old3", "c0", 600), entry);
         });
         logEntry("0.1.0 decision", entry -> {
             int codeOffset = entry.getSize();
             writeRequest(DECIDE, requests.encodeDecision("refund", "old", "c0", "old1", Map.of()), entry);
             entry.getArray()[codeOffset] = 30;
         });
-        logEntry("0.1.0 digest", entry -> ReleasedCommands.writeDigest(1, 2, entry));
+        logEntry("0.1.0 digest", entry -> V010Commands.writeDigest(1, 2, entry));
         logEntry("digest", state::writeDigestCommand);
         logEntry("fork", entry -> writeFork(CommandType.FORK, 1, entry));
         logEntry("activation", EvaluationRules::writeActivation);

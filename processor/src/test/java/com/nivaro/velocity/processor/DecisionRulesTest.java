@@ -184,7 +184,7 @@ class DecisionRulesTest {
             replica.writeCommand(replica.getState().prepareWrite(type, new ByteReader(body)), MIDNIGHT, entry);
             entry.getArray()[codeOffset] = 30;
         } else {
-            ReleasedCommands.writeAppend(body, entry);
+            V010Commands.writeAppend(body, entry);
         }
         replica.applyAsOwner(entry);
     }

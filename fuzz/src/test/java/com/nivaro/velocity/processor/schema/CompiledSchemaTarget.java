@@ -82,8 +82,8 @@ public final class CompiledSchemaTarget implements FuzzTarget {
     private static void runDecision(DecisionDefinition decision, Evaluator evaluator) {
         for (DecisionDefinition.Requirement requirement : decision.requirements()) {
             evaluator.exceedsCostLimit(requirement.condition());
-            for (boolean usesLegacyRules : List.of(false, true)) {
-                assertThat(evaluator.evaluateExpression(requirement.condition(), usesLegacyRules))
+            for (boolean usesV010Rules : List.of(false, true)) {
+                assertThat(evaluator.evaluateExpression(requirement.condition(), usesV010Rules))
                         .isBetween(0L, 1L);
             }
         }

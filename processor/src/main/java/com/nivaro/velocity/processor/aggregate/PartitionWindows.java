@@ -256,10 +256,10 @@ public final class PartitionWindows implements AutoCloseable {
         replayRangesByStream.forEach(ranges -> ranges.writeCheckpoint(metadata));
     }
 
-    public void restoreCheckpoint(ByteReader metadata, boolean isReleased) {
+    public void restoreCheckpoint(ByteReader metadata, boolean isV010Format) {
         statisticsByStream.forEach(statistics -> statistics.restoreCheckpoint(metadata));
         listCoverages().forEach(coverage -> coverage.restoreCheckpoint(metadata));
-        if (!isReleased) {
+        if (!isV010Format) {
             replayRangesByStream.forEach(ranges -> ranges.restoreCheckpoint(metadata));
         }
     }

@@ -19,7 +19,7 @@ public final class WindowInputLog implements AutoCloseable {
     private static final byte[] CHUNK_HEADER = {VERSION};
 
     /** The format of release 0.1.0, which has no base times. */
-    private static final int RELEASED_VERSION = 2;
+    private static final int V010_VERSION = 2;
 
     private static final int MAX_BATCH_BYTES = 32 * 1024;
     private static final long NO_BASE_TIME = -1;
@@ -154,7 +154,7 @@ public final class WindowInputLog implements AutoCloseable {
 
     /** Returns a reader of the inputs in {@code chunk}. */
     public static ByteReader openChunk(byte[] chunk) {
-        int version = chunk.length > 0 && chunk[0] == RELEASED_VERSION ? RELEASED_VERSION : VERSION;
+        int version = chunk.length > 0 && chunk[0] == V010_VERSION ? V010_VERSION : VERSION;
         return FormatVersions.readVersion(new ByteReader(chunk), version, "window chunk");
     }
 

@@ -240,17 +240,17 @@ public final class Outbox implements AutoCloseable {
     }
 
     /** Restores the section of a checkpoint at {@code offset}. */
-    public void restoreCheckpoint(ByteReader metadata, boolean isReleased, long offset) {
+    public void restoreCheckpoint(ByteReader metadata, boolean isV010Format, long offset) {
         completedOffset = offset;
         for (int destination = 0; destination < trimmedSequences.length; destination++) {
-            if (isReleased) {
-                restoreReleasedQueue(destination, metadata);
+            if (isV010Format) {
+                restoreV010Queue(destination, metadata);
             } else {
                 openRuns.setLastSequence(destination, metadata.readCounter());
                 trimmedSequences[destination] = metadata.readCounter();
             }
         }
-        if (!isReleased) {
+        if (!isV010Format) {
             backlogs.restoreBlocks(metadata, trimmedSequences.length);
             backlogs.trimRuns(trimmedSequences);
             restoreEntries(metadata.readSizedBytes());
@@ -306,7 +306,7 @@ public final class Outbox implements AutoCloseable {
     }
 
     /** Release 0.1.0 stored the trimmed index and sequence number, and each delta after the increase of its offset. */
-    private void restoreReleasedQueue(int destination, ByteReader metadata) {
+    private void restoreV010Queue(int destination, ByteReader metadata) {
         metadata.readCounter();
         trimmedSequences[destination] = metadata.readCounter();
         openRuns.setLastSequence(destination, trimmedSequences[destination]);

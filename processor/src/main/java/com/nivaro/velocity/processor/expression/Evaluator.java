@@ -17,7 +17,7 @@ public final class Evaluator {
     private final MemberValues values;
     private final StringArena strings = new StringArena();
     private final CollectionArena collections = new CollectionArena(strings);
-    private boolean isLegacy;
+    private boolean usesV010Rules;
     private boolean usesStandardComparisons;
     private int failureBits;
 
@@ -31,11 +31,11 @@ public final class Evaluator {
     /**
      * Returns the result, which is meaningless if {@link #hasFailed}.
      *
-     * @param usesLegacyRules whether to compute what release 0.1.0 did: infinity and NaN are values, a capped count is
+     * @param usesV010Rules whether to compute what release 0.1.0 did: infinity and NaN are values, a capped count is
      *     exact, and {@code int(string)} accepts the digits of every script
      */
-    public long evaluateExpression(Expression expression, boolean usesLegacyRules) {
-        isLegacy = usesLegacyRules;
+    public long evaluateExpression(Expression expression, boolean usesV010Rules) {
+        this.usesV010Rules = usesV010Rules;
         failureBits = 0;
         strings.clear();
         collections.clear();
@@ -119,7 +119,7 @@ public final class Evaluator {
     private long evaluateMember(Member member) {
         return switch (values.loadMember(member)) {
             case EXACT -> loadMember(member);
-            case LOWER_BOUND -> isLegacy ? loadMember(member) : fail(FAILURE_UNDEFINED);
+            case LOWER_BOUND -> usesV010Rules ? loadMember(member) : fail(FAILURE_UNDEFINED);
             case ABSENT -> fail(FAILURE_UNDEFINED);
             case EXPIRED -> fail(FAILURE_EXPIRED);
         };
@@ -183,7 +183,7 @@ public final class Evaluator {
     /** Like {@link #evaluate}, but follows a capped count through the operations that cannot lower a result. */
     private long evaluateBound(Instruction instruction) {
         Instruction[] operands = instruction.operands;
-        return switch (instruction.type.isNumber() && !isLegacy ? instruction.opcode : Opcode.CONSTANT) {
+        return switch (instruction.type.isNumber() && !usesV010Rules ? instruction.opcode : Opcode.CONSTANT) {
             case MEMBER -> {
                 Member member = instruction.getMember();
                 Presence presence = values.loadMember(member);
@@ -266,7 +266,7 @@ public final class Evaluator {
         long value = start < length ? 0 : fail(FAILURE_UNDEFINED);
         for (int index = start; index < length; index++) {
             char character = strings.getCharacter(string, index);
-            int digit = isLegacy ? Character.digit(character, 10) : character - '0';
+            int digit = usesV010Rules ? Character.digit(character, 10) : character - '0';
             if (digit < 0 || digit > 9) {
                 return fail(FAILURE_UNDEFINED);
             }
@@ -286,7 +286,7 @@ public final class Evaluator {
     }
 
     private long encodeDouble(double value) {
-        return isLegacy || Double.isFinite(value) ? Double.doubleToLongBits(value) : fail(FAILURE_UNDEFINED);
+        return usesV010Rules || Double.isFinite(value) ? Double.doubleToLongBits(value) : fail(FAILURE_UNDEFINED);
     }
 
     private boolean matchString(Opcode opcode, long whole, long part) {

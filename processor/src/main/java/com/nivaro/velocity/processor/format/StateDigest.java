@@ -199,11 +199,11 @@ public final class StateDigest {
     }
 
     /** Reads this section, or skips it in a checkpoint of 0.1.0. */
-    public void restoreCheckpoint(ByteReader metadata, boolean isReleased) {
+    public void restoreCheckpoint(ByteReader metadata, boolean isV010Format) {
         long storedValue = metadata.readLong();
         long storedSampleOffset = metadata.readVarLong();
         long storedSampleValue = metadata.readLong();
-        if (!isReleased) {
+        if (!isV010Format) {
             value = storedValue;
             sampleOffset = storedSampleOffset;
             sampleValue = storedSampleValue;

@@ -234,8 +234,8 @@ public final class Schema {
      * has the same fingerprint, but is read as by release 0.1.0, so the checksum also covers the hash algorithm.
      */
     public long getOriginChecksum() {
-        boolean isReleased = firstVersion.getStreams().getFirst().hashAlgorithm() == HashAlgorithm.SIPHASH;
-        return firstVersion.getFingerprint() + (isReleased ? 0 : 1);
+        boolean isV010Format = firstVersion.getStreams().getFirst().hashAlgorithm() == HashAlgorithm.SIPHASH;
+        return firstVersion.getFingerprint() + (isV010Format ? 0 : 1);
     }
 
     /** Throws {@link IllegalStateException} if {@code other} would hash and route the keys of a stream differently. */

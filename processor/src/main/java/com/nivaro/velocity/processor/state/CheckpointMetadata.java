@@ -26,7 +26,7 @@ public record CheckpointMetadata(int partition, int partitionCount, List<Checkpo
     private static final int DATA_LOSS_VERSION = 6;
 
     /** The format of release 0.1.0, which lacks the members that {@link #restorePositionalMembers} reads conditionally. */
-    private static final int RELEASED_VERSION = 4;
+    private static final int V010_VERSION = 4;
 
     public CheckpointMetadata(int partition, int partitionCount) {
         this(partition, partitionCount, CheckpointSection.ALL);
@@ -103,10 +103,10 @@ public record CheckpointMetadata(int partition, int partitionCount, List<Checkpo
         }
         List<Integer> knownTags =
                 knownSections.stream().map(CheckpointSection::tag).toList();
-        if (version < RELEASED_VERSION || version > DATA_LOSS_VERSION || !knownTags.containsAll(sections.getTags())) {
+        if (version < V010_VERSION || version > DATA_LOSS_VERSION || !knownTags.containsAll(sections.getTags())) {
             throw new IllegalStateException(
                     "checkpoint metadata has format version=%s and the sections %s, but this release reads versions %s to %s and the sections %s"
-                            .formatted(version, sections.getTags(), RELEASED_VERSION, TAGGED_VERSION, knownTags));
+                            .formatted(version, sections.getTags(), V010_VERSION, TAGGED_VERSION, knownTags));
         }
         restorePositionalMembers(version, metadata, components);
         for (CheckpointSection section : knownSections) {
@@ -115,7 +115,7 @@ public record CheckpointMetadata(int partition, int partitionCount, List<Checkpo
     }
 
     private void restorePositionalMembers(int version, ByteReader metadata, PartitionComponents components) {
-        boolean isReleased = version == RELEASED_VERSION;
+        boolean isV010Format = version == V010_VERSION;
         boolean hasDataLoss = version == DATA_LOSS_VERSION;
         int storedPartition = metadata.readVarInt();
         int storedPartitionCount = metadata.readVarInt();
@@ -135,18 +135,18 @@ public record CheckpointMetadata(int partition, int partitionCount, List<Checkpo
                 throw new MalformedDataException("the checkpoint has an invalid schema: " + exception.getMessage());
             }
         }
-        components.windows().restoreCheckpoint(metadata, isReleased);
+        components.windows().restoreCheckpoint(metadata, isV010Format);
         components.progress().restoreCheckpoint(metadata);
-        components.digest().restoreCheckpoint(metadata, isReleased);
-        components.feed().restoreCheckpoint(metadata, isReleased);
+        components.digest().restoreCheckpoint(metadata, isV010Format);
+        components.feed().restoreCheckpoint(metadata, isV010Format);
         components.stateUpdates().restoreCheckpoint(metadata);
         components.restoreGuard().restoreCheckpoint(metadata);
         components.inbox().restoreCheckpoint(metadata);
-        if (!isReleased) {
+        if (!isV010Format) {
             components.inbox().getLossDetector().restoreCheckpoint(metadata);
             components.lineage().restoreCheckpoint(metadata);
         }
-        new TimeSteps(components).restoreCheckpoint(metadata, isReleased);
+        new TimeSteps(components).restoreCheckpoint(metadata, isV010Format);
         if (hasDataLoss) {
             components.lineage().restoreFirstOffsets(metadata);
             components.lineage().applyStepDown(metadata, components.progress().getOffset());
@@ -154,7 +154,7 @@ public record CheckpointMetadata(int partition, int partitionCount, List<Checkpo
         }
         components
                 .outbox()
-                .restoreCheckpoint(metadata, isReleased, components.progress().getOffset());
+                .restoreCheckpoint(metadata, isV010Format, components.progress().getOffset());
         components.windows().getRules().restoreCheckpoint(metadata);
         if (components.windows().getRules().isActive()) {
             components.inbox().restoreChecksums(metadata);

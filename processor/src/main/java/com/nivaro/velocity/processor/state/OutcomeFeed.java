@@ -87,11 +87,11 @@ public final class OutcomeFeed {
                 metadata.writeVarLong(feed.count).writeVarLong(feed.spanStart).writeVarLong(feed.latestTime));
     }
 
-    void restoreCheckpoint(ByteReader metadata, boolean isReleased) {
+    void restoreCheckpoint(ByteReader metadata, boolean isV010Format) {
         for (StreamFeed feed : feedByStream) {
             feed.count = metadata.readVarLong();
-            feed.spanStart = isReleased ? feed.count : metadata.readVarLong();
-            feed.latestTime = isReleased ? 0 : metadata.readVarLong();
+            feed.spanStart = isV010Format ? feed.count : metadata.readVarLong();
+            feed.latestTime = isV010Format ? 0 : metadata.readVarLong();
         }
     }
 }

@@ -113,8 +113,8 @@ public record TimeSteps(PartitionComponents components) {
     }
 
     /** Reads this section, or derives it for a checkpoint of 0.1.0. */
-    void restoreCheckpoint(ByteReader metadata, boolean isReleased) {
-        if (!isReleased) {
+    void restoreCheckpoint(ByteReader metadata, boolean isV010Format) {
+        if (!isV010Format) {
             components.progress().getHorizon().restoreCheckpoint(metadata);
             listClocks().forEach(clock -> clock.restoreCheckpoint(metadata));
             components

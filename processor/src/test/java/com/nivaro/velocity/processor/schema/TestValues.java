@@ -47,9 +47,9 @@ record TestValues(Map<String, Object> valuesByName, boolean isCapped) implements
 
     /** Returns null if the evaluation fails. */
     @Nullable
-    Object evaluateExpression(Expression expression, boolean usesLegacyRules) {
+    Object evaluateExpression(Expression expression, boolean usesV010Rules) {
         Evaluator evaluator = new Evaluator(this);
-        long result = evaluator.evaluateExpression(expression, usesLegacyRules);
+        long result = evaluator.evaluateExpression(expression, usesV010Rules);
         if (evaluator.hasFailed()) {
             return null;
         }

@@ -6,12 +6,12 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.RequestFlags;
 
 /** Writes commands as release 0.1.0 logged them, without the current encoders. */
-final class ReleasedCommands {
+final class V010Commands {
     private static final int APPEND_CODE = 1;
     private static final int DIGEST_CODE = 10;
     private static final int GUARDED_APPEND_CODE = 31;
 
-    private ReleasedCommands() {}
+    private V010Commands() {}
 
     /** Logs the append {@code request} as a new event, on a stream without key state. */
     static ByteWriter writeAppend(byte[] request, ByteWriter entry) {
