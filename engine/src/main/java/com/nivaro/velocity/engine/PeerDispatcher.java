@@ -71,7 +71,7 @@ final class PeerDispatcher {
             case REFUSED_WRITES -> replica.getWrites().getForwarder().receiveRefusals(frame, replica.getState());
             case LOG_TIME_REQUEST -> replica.getWrites().receiveLogTimeRequest();
             case BATCH_REQUEST -> replica.getDeltas().receiveBatchRequest(fromNodeId, frame, inputClock.readNanos());
-            case STATEMENTS -> deltas.receiveStatements(fromNodeId, frame, inputClock.readNanos());
+            case ANNOUNCEMENTS -> deltas.receiveAnnouncements(fromNodeId, frame, inputClock.readNanos());
         }
     }
 

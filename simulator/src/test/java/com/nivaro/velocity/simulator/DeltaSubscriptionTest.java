@@ -145,28 +145,28 @@ class DeltaSubscriptionTest {
     }
 
     @Test
-    void sendsNoStatementsFromTheExpiryOfASubscriptionUntilItsRenewal() {
+    void sendsNoAnnouncementsFromTheExpiryOfASubscriptionUntilItsRenewal() {
         try (Scenario scenario = createScenarioWithSourceOnNodes4To6()) {
             scenario.network.cutLink(2, 5);
             scenario.runForMillis(100);
-            assertThat(countStatementsAfterAppend(scenario)).isPositive();
+            assertThat(countAnnouncementsAfterAppend(scenario)).isPositive();
             scenario.runForMillis(200);
-            assertThat(countStatementsAfterAppend(scenario)).isZero();
+            assertThat(countAnnouncementsAfterAppend(scenario)).isZero();
 
             scenario.network.healAllNodes();
             scenario.runForMillis(2_000);
-            assertThat(countStatementsAfterAppend(scenario)).isPositive();
+            assertThat(countAnnouncementsAfterAppend(scenario)).isPositive();
             assertThat(readLocalTotals(scenario)).endsWith(3L, 15L);
         }
     }
 
-    /** Returns the number of messages with statements that one append makes node 5 send to node 2. */
-    private static int countStatementsAfterAppend(Scenario scenario) {
-        int previousCount = scenario.network.countMessages(5, 2, PeerMessageType.STATEMENTS);
+    /** Returns the number of messages with announcements that one append makes node 5 send to node 2. */
+    private static int countAnnouncementsAfterAppend(Scenario scenario) {
+        int previousCount = scenario.network.countMessages(5, 2, PeerMessageType.ANNOUNCEMENTS);
         assertThat(scenario.sendOnce(scenario.createCharge(5), scenario.getOwnerId(0)))
                 .isInstanceOf(Appended.class);
         scenario.runForMillis(20);
-        return scenario.network.countMessages(5, 2, PeerMessageType.STATEMENTS) - previousCount;
+        return scenario.network.countMessages(5, 2, PeerMessageType.ANNOUNCEMENTS) - previousCount;
     }
 
     static Scenario createScenarioWithSourceOnNodes4To6() {

@@ -23,8 +23,8 @@ public enum PeerMessageType {
     DELIVERED_DELTAS(4),
     /** From a shard to all shards of a node: whether it is a copy for one shard, and a {@code RoundRequest}. */
     ROUND_REQUEST(5),
-    /** From a shard to a subscriber: the subscriber's id, and a {@code Statement} for each source with a change. */
-    STATEMENTS(6),
+    /** From a shard to a subscriber: the subscriber's id, and a {@code DeltaAnnouncement} for each source with a change. */
+    ANNOUNCEMENTS(6),
     /** From a destination's owner to a source's replica: the destination and its last logged sequence number. */
     BATCH_REQUEST(10),
     /** From a follower to its owner: incarnation, epoch, first sequence number, and each write's type, timeout and body. */

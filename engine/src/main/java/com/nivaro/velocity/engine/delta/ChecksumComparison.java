@@ -18,15 +18,15 @@ final class ChecksumComparison {
     private final ShardContext context;
     private final int partition;
     private final ReplicaState replicaState;
-    private final Suppliers suppliers;
+    private final SourceNodes sourceNodes;
     private long nextSendNanos;
 
     ChecksumComparison(
-            ShardContext context, int partition, ReplicaState replicaState, Suppliers suppliers, long nowNanos) {
+            ShardContext context, int partition, ReplicaState replicaState, SourceNodes sourceNodes, long nowNanos) {
         this.context = context;
         this.partition = partition;
         this.replicaState = replicaState;
-        this.suppliers = suppliers;
+        this.sourceNodes = sourceNodes;
         nextSendNanos = nowNanos;
     }
 
@@ -38,7 +38,7 @@ final class ChecksumComparison {
         nextSendNanos = nowNanos + TRIMS_PER_COMPARISON * DeltaIntervals.getTrimNanos(context.getLayout());
         Inbox inbox = replicaState.getState().getInbox();
         for (int source = 0; source < context.getLayout().getPartitionCount(); source++) {
-            int nodeId = suppliers.findSender(source, nowNanos);
+            int nodeId = sourceNodes.findSender(source, nowNanos);
             if (inbox.getDeliveredChecksum(source) != DeltaRun.NO_CHECKSUM
                     && nodeId != NodeAddress.NO_NODE
                     && context.messenger().isWritable(nodeId)) {

@@ -64,7 +64,7 @@ final class DeltaFetcher {
     private record Attempt(Lag lag, int reservedBytes, long retryNanos) {}
 
     private final PeerMessenger messenger;
-    private final Suppliers suppliers;
+    private final SourceNodes sourceNodes;
     private final ArrayDeque<Lag> shortLags = new ArrayDeque<>();
     private final ArrayDeque<Lag> longLags = new ArrayDeque<>();
     private final ArrayDeque<Attempt> attempts = new ArrayDeque<>();
@@ -72,9 +72,9 @@ final class DeltaFetcher {
     private long reservedBytes;
     private long creditNanos;
 
-    DeltaFetcher(PeerMessenger messenger, Suppliers suppliers, long nowNanos) {
+    DeltaFetcher(PeerMessenger messenger, SourceNodes sourceNodes, long nowNanos) {
         this.messenger = messenger;
-        this.suppliers = suppliers;
+        this.sourceNodes = sourceNodes;
         creditNanos = nowNanos;
     }
 
@@ -142,9 +142,9 @@ final class DeltaFetcher {
         if (batchBytes == 0) {
             return;
         }
-        int nodeId = suppliers.findSender(lag.source, nowNanos);
+        int nodeId = sourceNodes.findSender(lag.source, nowNanos);
         if (nodeId != NodeAddress.NO_NODE && lag.failoverCount > 0) {
-            nodeId = suppliers.getReplicaNodeId(lag.source, lag.failoverCount);
+            nodeId = sourceNodes.getReplicaNodeId(lag.source, lag.failoverCount);
         }
         boolean canSend = nodeId != NodeAddress.NO_NODE && messenger.isWritable(nodeId) && lag.receiver.canLog();
         if (canSend) {

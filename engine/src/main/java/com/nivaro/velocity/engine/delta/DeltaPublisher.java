@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sending side of a shard: once per tick it sends each subscriber one message with the statements of all sources
+ * The sending side of a shard: once per tick it sends each subscriber one message with the announcements of all sources
  * here. It keeps nothing per pair of partitions, and repeats nothing unless it is asked to.
  */
 final class DeltaPublisher {
@@ -31,7 +31,7 @@ final class DeltaPublisher {
 
     void removeSource(DeltaSource source) {
         sources.remove(source);
-        source.feeds.forEach(feed -> feed.subscriber.feeds.remove(feed));
+        source.subscriptions.forEach(progress -> progress.subscriber.subscriptions.remove(progress));
     }
 
     void receiveRequest(int fromNodeId, RoundRequest request, long nowNanos) {
@@ -45,8 +45,8 @@ final class DeltaPublisher {
             updateSubscription(subscriber, request.subscription());
         }
         if (subscriber != null) {
-            for (Feed feed : subscriber.feeds) {
-                feed.addRound(request.round(), feed.source.requestRaftRound());
+            for (SubscriptionProgress progress : subscriber.subscriptions) {
+                progress.addRound(request.round(), progress.source.requestRaftRound());
             }
         }
     }
@@ -58,11 +58,11 @@ final class DeltaPublisher {
         }
         removeExpiredSubscribers(nowNanos);
         for (DeltaSource source : sources) {
-            source.writeStatements(subscribersByDestination, nowNanos);
+            source.writeAnnouncements(subscribersByDestination, nowNanos);
         }
         for (Subscriber subscriber : subscribers) {
-            if (!subscriber.statements.isEmpty()) {
-                subscriber.sendStatements(context.messenger());
+            if (!subscriber.announcements.isEmpty()) {
+                subscriber.sendAnnouncements(context.messenger());
                 nextTickNanos = Instants.getNextMultiple(nowNanos, DeltaIntervals.getTickNanos(context.getLayout()));
             }
         }
@@ -86,22 +86,22 @@ final class DeltaPublisher {
             updateRoutes();
         }
         BitSet missingSources = subscription.sources();
-        subscriber.feeds.removeIf(feed -> {
-            int partition = feed.source.partition;
+        subscriber.subscriptions.removeIf(progress -> {
+            int partition = progress.source.partition;
             if (!missingSources.get(partition)) {
-                return feed.source.feeds.remove(feed);
+                return progress.source.subscriptions.remove(progress);
             }
             missingSources.clear(partition);
             if (hasOtherDestinations || subscription.summarySources().get(partition)) {
-                feed.sentOffset = Feed.NEEDS_SUMMARY;
+                progress.sentOffset = SubscriptionProgress.NEEDS_SUMMARY;
             }
             return false;
         });
         for (DeltaSource source : sources) {
             if (missingSources.get(source.partition)) {
-                Feed feed = new Feed(source, subscriber);
-                source.feeds.add(feed);
-                subscriber.feeds.add(feed);
+                SubscriptionProgress progress = new SubscriptionProgress(source, subscriber);
+                source.subscriptions.add(progress);
+                subscriber.subscriptions.add(progress);
             }
         }
     }
@@ -109,7 +109,10 @@ final class DeltaPublisher {
     private void removeExpiredSubscribers(long nowNanos) {
         for (int index = subscribers.size() - 1; index >= 0; index--) {
             if (nowNanos > subscribers.get(index).expiryNanos) {
-                subscribers.remove(index).feeds.forEach(feed -> feed.source.feeds.remove(feed));
+                subscribers
+                        .remove(index)
+                        .subscriptions
+                        .forEach(progress -> progress.source.subscriptions.remove(progress));
                 updateRoutes();
             }
         }

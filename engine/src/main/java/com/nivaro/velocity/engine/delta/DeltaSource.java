@@ -24,15 +24,15 @@ final class DeltaSource {
     private static final int MAX_MESSAGE_BYTES = 256 * 1024;
 
     final int partition;
-    final List<Feed> feeds = new ArrayList<>();
+    final List<SubscriptionProgress> subscriptions = new ArrayList<>();
 
     private final PeerMessenger messenger;
 
     private final RaftReplica raft;
     private final ReplicaState replicaState;
-    private final Statement statement = new Statement();
+    private final DeltaAnnouncement announcement = new DeltaAnnouncement();
 
-    /** The offset and the confirmed round when statements were last written. */
+    /** The offset and the confirmed round when announcements were last written. */
     private long publishedOffset = -1;
 
     private long publishedRaftRound;
@@ -55,8 +55,8 @@ final class DeltaSource {
         return raft.requestFreshnessRound();
     }
 
-    /** Adds a statement for each subscriber that has something to learn. */
-    void writeStatements(Subscriber[][] subscribersByDestination, long nowNanos) {
+    /** Adds an announcement for each subscriber that has something to learn. */
+    void writeAnnouncements(Subscriber[][] subscribersByDestination, long nowNanos) {
         PartitionState state = replicaState.getState();
         if (state.getOffset() == publishedOffset && raft.getConfirmedRound() == publishedRaftRound) {
             return;
@@ -66,40 +66,40 @@ final class DeltaSource {
         // Until its first command, a new timeline has not told the destinations what was lost, and must prove nothing.
         if (replicaState.getQuarantineReason() == null
                 && Timelines.getOffsetGap(state.getEpoch(), raft.getEpoch()) == 0) {
-            statement.source = partition;
-            statement.endOffset = publishedOffset;
-            statement.schemaVersion = state.getSchema().getRevision();
+            announcement.source = partition;
+            announcement.endOffset = publishedOffset;
+            announcement.schemaVersion = state.getSchema().getRevision();
             boolean canSendDeltas = canSendDeltas(nowNanos);
-            for (Feed feed : feeds) {
-                beginStatement(feed, state.getOutbox(), canSendDeltas);
+            for (SubscriptionProgress progress : subscriptions) {
+                beginAnnouncement(progress, state.getOutbox(), canSendDeltas);
             }
         }
         writeRuns(state.getOutbox().takeNewRuns(new ByteReader()), subscribersByDestination);
     }
 
-    private void beginStatement(Feed feed, Outbox outbox, boolean canSendDeltas) {
-        Subscriber subscriber = feed.subscriber;
+    private void beginAnnouncement(SubscriptionProgress progress, Outbox outbox, boolean canSendDeltas) {
+        Subscriber subscriber = progress.subscriber;
         if (!messenger.isWritable(subscriber.nodeId)) {
             return;
         }
-        statement.provenRound = feed.takeProvenRound(publishedRaftRound);
-        if (statement.provenRound == Instants.NEVER && (!canSendDeltas || feed.sentOffset == publishedOffset)) {
+        announcement.provenRound = progress.takeProvenRound(publishedRaftRound);
+        if (announcement.provenRound == Instants.NEVER && (!canSendDeltas || progress.sentOffset == publishedOffset)) {
             return;
         }
-        subscriber.takesRuns = canSendDeltas && feed.sentOffset == outbox.getNewRunsOffset();
-        statement.startOffset = subscriber.takesRuns ? feed.sentOffset : 0;
+        subscriber.takesRuns = canSendDeltas && progress.sentOffset == outbox.getNewRunsOffset();
+        announcement.startOffset = subscriber.takesRuns ? progress.sentOffset : 0;
         long gapEnd = replicaState.getState().getLineage().getEpochs().getFirstOffset();
-        boolean hasLostOffsets = statement.startOffset < gapEnd
-                || (statement.startOffset == 0 && Timelines.getBaseOffset(publishedOffset) > 0);
-        statement.lostOffsets = hasLostOffsets ? replicaState.getState().getLostOffsets() : null;
-        subscriber.itemsPrefixOffset = statement.writeHeader(subscriber.statements);
-        feed.sentOffset = publishedOffset;
+        boolean hasLostOffsets = announcement.startOffset < gapEnd
+                || (announcement.startOffset == 0 && Timelines.getBaseOffset(publishedOffset) > 0);
+        announcement.lostOffsets = hasLostOffsets ? replicaState.getState().getLostOffsets() : null;
+        subscriber.itemsPrefixOffset = announcement.writeHeader(subscriber.announcements);
+        progress.sentOffset = publishedOffset;
         if (!subscriber.takesRuns) {
             subscriber.destinations.stream()
                     .filter(destination -> outbox.getLastSequence(destination) > 0)
                     .forEach(destination -> RunEntry.writeSummaryNotice(
-                            destination, outbox.getLastSequence(destination), subscriber.statements));
-            subscriber.statements.endLengthPrefix(subscriber.itemsPrefixOffset);
+                            destination, outbox.getLastSequence(destination), subscriber.announcements));
+            subscriber.announcements.endLengthPrefix(subscriber.itemsPrefixOffset);
         }
     }
 
@@ -109,18 +109,18 @@ final class DeltaSource {
             int destination = entry.read(entries).getDestination();
             for (Subscriber subscriber : subscribersByDestination[destination]) {
                 if (subscriber.takesRuns) {
-                    entry.write(subscriber.ownedDestinations.get(destination), subscriber.statements);
+                    entry.write(subscriber.ownedDestinations.get(destination), subscriber.announcements);
                 }
             }
         }
-        for (Feed feed : feeds) {
-            Subscriber subscriber = feed.subscriber;
+        for (SubscriptionProgress progress : subscriptions) {
+            Subscriber subscriber = progress.subscriber;
             if (subscriber.takesRuns) {
                 subscriber.takesRuns = false;
-                subscriber.statements.endLengthPrefix(subscriber.itemsPrefixOffset);
+                subscriber.announcements.endLengthPrefix(subscriber.itemsPrefixOffset);
             }
-            if (subscriber.statements.getSize() > MAX_MESSAGE_BYTES) {
-                subscriber.sendStatements(messenger);
+            if (subscriber.announcements.getSize() > MAX_MESSAGE_BYTES) {
+                subscriber.sendAnnouncements(messenger);
             }
         }
     }

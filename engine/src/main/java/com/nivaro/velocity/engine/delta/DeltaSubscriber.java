@@ -16,38 +16,38 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The receiving side of a shard: it subscribes to every source for all destinations here, starts the rounds that reads
- * ask for, passes statements to the destinations, and reports what those have applied.
+ * ask for, passes announcements to the destinations, and reports what those have applied.
  */
 final class DeltaSubscriber {
-    /** While rounds follow each other closely, only the first after this time selects suppliers and subscribes. */
+    /** While rounds follow each other closely, only the first after this time selects the source nodes and subscribes. */
     private static final long RENEWAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private final ShardContext context;
     private final SourceProofs proofs;
-    private final Suppliers suppliers;
+    private final SourceNodes sourceNodes;
     private final List<DeltaDestination> destinations = new ArrayList<>();
     private final @Nullable DeltaDestination[] destinationsByPartition;
-    private final Statement statement = new Statement();
+    private final DeltaAnnouncement announcement = new DeltaAnnouncement();
     private final ByteReader items = new ByteReader();
     private final RunEntry entry = new RunEntry();
     private final ByteReader encodedRun = new ByteReader();
     private final DeltaRun run = new DeltaRun();
 
-    /** The sources whose statements have had a gap since their last summary, or whose lost offsets it lacked. */
+    /** The sources whose announcements have had a gap since their last summary, or whose lost offsets it lacked. */
     private final BitSet summarySources = new BitSet();
 
-    /** The sources of which a statement has been recorded for the current {@link #id}. */
+    /** The sources of which an announcement has been recorded for the current {@link #id}. */
     private final BitSet knownSources = new BitSet();
 
     private long id;
     private long nextRenewalNanos;
     private long nextReportNanos;
 
-    DeltaSubscriber(ShardContext context, SourceProofs proofs, Suppliers suppliers, long firstId, long nowNanos) {
+    DeltaSubscriber(ShardContext context, SourceProofs proofs, SourceNodes sourceNodes, long firstId, long nowNanos) {
         id = firstId;
         this.context = context;
         this.proofs = proofs;
-        this.suppliers = suppliers;
+        this.sourceNodes = sourceNodes;
         destinationsByPartition = new DeltaDestination[proofs.getSourceCount()];
         nextReportNanos = nowNanos;
     }
@@ -85,36 +85,36 @@ final class DeltaSubscriber {
         }
         if (nowNanos >= nextReportNanos) {
             nextReportNanos = Instants.getNextMultiple(nowNanos, DeltaIntervals.getTrimNanos(context.getLayout()));
-            suppliers
+            sourceNodes
                     .getSourcesByNode()
                     .forEach((nodeId, sources) -> sources.stream().forEach(source -> sendReport(nodeId, source)));
         }
         return Math.min(proofs.getNextRoundNanos(tickNanos), nextReportNanos);
     }
 
-    void receiveStatements(int fromNodeId, ByteReader body, long nowNanos) {
+    void receiveAnnouncements(int fromNodeId, ByteReader body, long nowNanos) {
         if (body.readLong() != id) {
             return;
         }
         long commonRound = proofs.getCommonRound();
         while (body.hasRemaining()) {
-            statement.read(context, body, items);
-            int source = statement.source;
-            if (statement.provenRound != Instants.NEVER) {
-                suppliers.recordProof(source, fromNodeId, statement.provenRound, nowNanos);
+            announcement.read(context, body, items);
+            int source = announcement.source;
+            if (announcement.provenRound != Instants.NEVER) {
+                sourceNodes.recordProof(source, fromNodeId, announcement.provenRound, nowNanos);
             }
-            if (proofs.isContradictedBy(statement)) {
+            if (proofs.isContradictedBy(announcement)) {
                 resetSource(source);
                 commonRound = Instants.NEVER;
             }
-            if (statement.endOffset >= proofs.getAnnouncedOffset(source)) {
-                suppliers.recordSender(source, fromNodeId, nowNanos);
+            if (announcement.endOffset >= proofs.getAnnouncedOffset(source)) {
+                sourceNodes.recordSender(source, fromNodeId, nowNanos);
             }
             knownSources.set(source);
             receiveItems(commonRound, nowNanos);
-            if (statement.startOffset <= proofs.getAnnouncedOffset(source)) {
-                proofs.recordStatement(statement);
-                if (statement.startOffset == 0) {
+            if (announcement.startOffset <= proofs.getAnnouncedOffset(source)) {
+                proofs.recordAnnouncement(announcement);
+                if (announcement.startOffset == 0) {
                     summarySources.clear(source);
                 }
             } else if (!summarySources.get(source)) {
@@ -128,21 +128,21 @@ final class DeltaSubscriber {
         while (items.hasRemaining()) {
             int partition = entry.read(items).getDestination();
             if (partition >= destinationsByPartition.length
-                    || (entry.hasRun() && run.read(entry.wrapRun(encodedRun)).getSource() != statement.source)) {
-                throw new MalformedDataException("the statement of source=%s has an invalid item for destination=%s"
-                        .formatted(statement.source, partition));
+                    || (entry.hasRun() && run.read(entry.wrapRun(encodedRun)).getSource() != announcement.source)) {
+                throw new MalformedDataException("the announcement of source=%s has an invalid item for destination=%s"
+                        .formatted(announcement.source, partition));
             }
             DeltaDestination destination = destinationsByPartition[partition];
             if (destination == null) {
                 continue;
             }
-            destination.notices.addNotice(statement.source, entry, commonRound);
+            destination.notices.addNotice(announcement.source, entry, commonRound);
             DeltaReceiver receiver = destination.receiver;
             if (receiver != null) {
                 if (entry.hasRun()) {
-                    receiver.receiveRun(run, statement.schemaVersion, nowNanos);
+                    receiver.receiveRun(run, announcement.schemaVersion, nowNanos);
                 }
-                receiver.recordNotice(statement.source, entry.getLastSequence());
+                receiver.recordNotice(announcement.source, entry.getLastSequence());
             }
         }
     }
@@ -160,13 +160,13 @@ final class DeltaSubscriber {
     private void startRound(long round) {
         proofs.startRound(round);
         if (round < nextRenewalNanos) {
-            for (int nodeId : suppliers.getSourcesByNode().keySet()) {
+            for (int nodeId : sourceNodes.getSourcesByNode().keySet()) {
                 sendRequest(nodeId, new RoundRequest(id, round, null));
             }
             return;
         }
         nextRenewalNanos = round + RENEWAL_INTERVAL_NANOS;
-        suppliers.selectSuppliers(round);
+        sourceNodes.selectSourceNodes(round);
         summarySources.or(proofs.getSourcesWithUnknownLoss());
         BitSet partitions = new BitSet();
         BitSet ownedPartitions = new BitSet();
@@ -174,7 +174,7 @@ final class DeltaSubscriber {
             partitions.set(destination.partition);
             ownedPartitions.set(destination.partition, destination.receiver != null);
         }
-        suppliers.getSourcesByNode().forEach((nodeId, sources) -> {
+        sourceNodes.getSourcesByNode().forEach((nodeId, sources) -> {
             var subscription = new RoundRequest.Subscription(partitions, ownedPartitions, sources, summarySources);
             sendRequest(nodeId, new RoundRequest(id, round, subscription));
         });

@@ -123,7 +123,7 @@ public final class PendingNotices {
         return offsetsBySource;
     }
 
-    /** Adds a notice before its statement is recorded. All sources must have proven {@code commonRound}. */
+    /** Adds a notice before its announcement is recorded. All sources must have proven {@code commonRound}. */
     void addNotice(int source, RunEntry entry, long commonRound) {
         if (end == notices.length) {
             makeRoom();

@@ -60,7 +60,7 @@ public final class ReplicaDeltas {
         responder = new BatchResponder(context, replicaState);
         trimmer = new OutboxTrimmer(context, partition, raft);
         outboxAge = new OutboxAge(context.getLayout().getPartitionCount());
-        checksumComparison = new ChecksumComparison(context, partition, replicaState, shard.suppliers, nowNanos);
+        checksumComparison = new ChecksumComparison(context, partition, replicaState, shard.sourceNodes, nowNanos);
         nextTrimNanos = nowNanos;
         shard.publisher.addSource(source);
         destination = addDestination();

@@ -17,7 +17,7 @@ record RoundRequest(long subscriberId, long round, @Nullable Subscription subscr
      * Sets of partitions.
      *
      * @param ownedDestinations those that get the deltas, and not only notices of them
-     * @param summarySources those whose statements the subscriber has missed
+     * @param summarySources those whose announcements the subscriber has missed
      */
     record Subscription(BitSet destinations, BitSet ownedDestinations, BitSet sources, BitSet summarySources) {}
 

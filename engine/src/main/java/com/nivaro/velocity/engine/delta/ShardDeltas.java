@@ -11,17 +11,17 @@ public final class ShardDeltas {
     final DeltaPublisher publisher;
     final DeltaSubscriber subscriber;
     final DeltaFetcher fetcher;
-    final Suppliers suppliers;
+    final SourceNodes sourceNodes;
 
     private final SourceProofs proofs;
 
     /** {@code incarnation} is a random number that tells this run's messages from an earlier run's. */
     public ShardDeltas(ShardContext context, long incarnation, long nowNanos) {
         proofs = new SourceProofs(context.getLayout().getPartitionCount(), nowNanos);
-        suppliers = new Suppliers(context);
+        sourceNodes = new SourceNodes(context);
         publisher = new DeltaPublisher(context, nowNanos);
-        subscriber = new DeltaSubscriber(context, proofs, suppliers, incarnation, nowNanos);
-        fetcher = new DeltaFetcher(context.messenger(), suppliers, nowNanos);
+        subscriber = new DeltaSubscriber(context, proofs, sourceNodes, incarnation, nowNanos);
+        fetcher = new DeltaFetcher(context.messenger(), sourceNodes, nowNanos);
     }
 
     public SourceProofs getProofs() {
@@ -30,15 +30,15 @@ public final class ShardDeltas {
 
     /** Returns the number of sources of which this node reaches no current replica. */
     public int getUnreachableSourceCount(boolean isOwner) {
-        return suppliers.getUnreachableSourceCount(isOwner);
+        return sourceNodes.getUnreachableSourceCount(isOwner);
     }
 
     public void receiveRoundRequest(int fromNodeId, ByteReader body, long nowNanos) {
         publisher.receiveRequest(fromNodeId, RoundRequest.read(body, proofs.getSourceCount()), nowNanos);
     }
 
-    public void receiveStatements(int fromNodeId, ByteReader body, long nowNanos) {
-        subscriber.receiveStatements(fromNodeId, body, nowNanos);
+    public void receiveAnnouncements(int fromNodeId, ByteReader body, long nowNanos) {
+        subscriber.receiveAnnouncements(fromNodeId, body, nowNanos);
     }
 
     /** Sends what is due, after the replicas have been polled. Returns the next deadline. */

@@ -92,34 +92,35 @@ public final class SourceProofs {
         isRoundRequested = false;
     }
 
-    /** Returns whether {@code statement} shows an accepted data loss, after which announced deltas may never arrive. */
-    boolean isContradictedBy(Statement statement) {
-        long offset = announcedOffsets[statement.source];
-        return Timelines.getSequenceBase(statement.endOffset) != Timelines.getSequenceBase(offset)
-                || (statement.endOffset < offset && statement.provenRound > announcementRounds[statement.source]);
+    /** Returns whether {@code announcement} shows an accepted data loss, after which announced deltas may never arrive. */
+    boolean isContradictedBy(DeltaAnnouncement announcement) {
+        long offset = announcedOffsets[announcement.source];
+        return Timelines.getSequenceBase(announcement.endOffset) != Timelines.getSequenceBase(offset)
+                || (announcement.endOffset < offset
+                        && announcement.provenRound > announcementRounds[announcement.source]);
     }
 
-    /** All notices of {@code statement} must have been recorded, and it must leave no gap. */
-    void recordStatement(Statement statement) {
-        int source = statement.source;
-        // The statement of a lagging replica can lack a gap that is already known.
-        if (statement.endOffset >= announcedOffsets[source]
-                && (statement.startOffset == 0 || statement.lostOffsets != null)) {
-            lostOffsets[source] = statement.lostOffsets != null
-                    ? statement.lostOffsets
-                    : LostOffsets.assumeAllLost(statement.endOffset);
+    /** All notices of {@code announcement} must have been recorded, and it must leave no gap. */
+    void recordAnnouncement(DeltaAnnouncement announcement) {
+        int source = announcement.source;
+        // The announcement of a lagging replica can lack a gap that is already known.
+        if (announcement.endOffset >= announcedOffsets[source]
+                && (announcement.startOffset == 0 || announcement.lostOffsets != null)) {
+            lostOffsets[source] = announcement.lostOffsets != null
+                    ? announcement.lostOffsets
+                    : LostOffsets.assumeAllLost(announcement.endOffset);
             sourcesWithUnknownLoss.set(
                     source,
-                    statement.lostOffsets == null
+                    announcement.lostOffsets == null
                             && !lostOffsets[source].ranges().isEmpty());
         }
-        if (statement.endOffset > announcedOffsets[source]) {
-            announcedOffsets[source] = statement.endOffset;
+        if (announcement.endOffset > announcedOffsets[source]) {
+            announcedOffsets[source] = announcement.endOffset;
             announcementRounds[source] = lastRound;
         }
-        if (statement.provenRound > provenRounds[source]) {
+        if (announcement.provenRound > provenRounds[source]) {
             isCommonRoundOutdated |= provenRounds[source] == commonRound;
-            provenRounds[source] = statement.provenRound;
+            provenRounds[source] = announcement.provenRound;
         }
         changeCount++;
     }

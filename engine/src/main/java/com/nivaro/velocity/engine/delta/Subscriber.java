@@ -11,14 +11,14 @@ import java.util.List;
 final class Subscriber {
     final int nodeId;
     final long id;
-    final List<Feed> feeds = new ArrayList<>();
-    final ByteWriter statements = new ByteWriter();
+    final List<SubscriptionProgress> subscriptions = new ArrayList<>();
+    final ByteWriter announcements = new ByteWriter();
 
     BitSet destinations = new BitSet();
     BitSet ownedDestinations = new BitSet();
     long expiryNanos;
 
-    /** Whether the last of {@link #statements} is incomplete, and takes the new runs of its source. */
+    /** Whether the last of {@link #announcements} is incomplete, and takes the new runs of its source. */
     boolean takesRuns;
 
     int itemsPrefixOffset;
@@ -28,14 +28,14 @@ final class Subscriber {
         this.id = id;
     }
 
-    void sendStatements(PeerMessenger messenger) {
-        if (!statements.isEmpty()) {
+    void sendAnnouncements(PeerMessenger messenger) {
+        if (!announcements.isEmpty()) {
             messenger
-                    .beginMessage(PeerMessageType.STATEMENTS, nodeId, destinations.nextSetBit(0))
+                    .beginMessage(PeerMessageType.ANNOUNCEMENTS, nodeId, destinations.nextSetBit(0))
                     .writeLong(id)
-                    .writeBytes(statements.getArray(), 0, statements.getSize());
+                    .writeBytes(announcements.getArray(), 0, announcements.getSize());
             messenger.endMessage();
-            statements.clear();
+            announcements.clear();
         }
     }
 }

@@ -23,8 +23,8 @@ class DeltaStreamTest {
     private final FakeShardHost host = new FakeShardHost();
     private final PartitionState source = TestStates.createState(0);
     private final PartitionState destination = TestStates.createState(1);
-    private final Suppliers suppliers = new Suppliers(host.createContext());
-    private final DeltaFetcher fetcher = new DeltaFetcher(host.createMessenger(), suppliers, 0);
+    private final SourceNodes sourceNodes = new SourceNodes(host.createContext());
+    private final DeltaFetcher fetcher = new DeltaFetcher(host.createMessenger(), sourceNodes, 0);
     private final DeltaReceiver receiver = new DeltaReceiver(1, 3, destination, new AppliedLog(), () -> true, fetcher);
     private boolean isSteppingTime;
 
@@ -50,7 +50,7 @@ class DeltaStreamTest {
     @Test
     void asksForAnnouncedDeltasUntilItHasLoggedThem() {
         byte[] batch = createNextBatch();
-        suppliers.recordSender(0, 2, 0);
+        sourceNodes.recordSender(0, 2, 0);
         assertThat(countRequestsAt(1)).isZero();
 
         receiver.recordNotice(0, 1);
@@ -64,10 +64,10 @@ class DeltaStreamTest {
     @Test
     void asksNoSilentNodeAndNothingAfterItsEpoch() {
         receiver.recordNotice(0, 1);
-        suppliers.recordSender(0, 2, 0);
+        sourceNodes.recordSender(0, 2, 0);
         assertThat(countRequestsAt(301)).isZero();
 
-        suppliers.recordSender(0, 2, 310 * MILLISECOND);
+        sourceNodes.recordSender(0, 2, 310 * MILLISECOND);
         assertThat(countRequestsAt(330)).isOne();
         receiver.close();
         assertThat(countRequestsAt(360)).isZero();
@@ -81,7 +81,7 @@ class DeltaStreamTest {
         do {
             millis += 20;
             assertThat(millis).as("the time until node 3 is asked").isLessThan(1_000);
-            suppliers.recordSender(0, 2, millis * MILLISECOND);
+            sourceNodes.recordSender(0, 2, millis * MILLISECOND);
             countRequestsAt(millis);
         } while (host.takeMessageTypes(3).isEmpty());
 

@@ -22,8 +22,8 @@ class PendingNoticesTest {
     private final PendingNotices notices = new PendingNotices(proofs, state);
 
     PendingNoticesTest() {
-        proofs.recordStatement(createStatement(0, 100, 0));
-        proofs.recordStatement(createStatement(2, 100, 0));
+        proofs.recordAnnouncement(createAnnouncement(0, 100, 0));
+        proofs.recordAnnouncement(createAnnouncement(2, 100, 0));
     }
 
     @AfterEach
@@ -73,9 +73,9 @@ class PendingNoticesTest {
     void replacesAProofOfLostDeltasByALaterOne() {
         proofs.startRound(10);
         announce(10, 40, 9);
-        assertThat(proofs.isContradictedBy(createStatement(1, 10, 30))).isFalse();
-        assertThat(proofs.isContradictedBy(createStatement(1, 20, 30))).isTrue();
-        assertThat(proofs.isContradictedBy(createStatement(1, 20, 1L << 44))).isTrue();
+        assertThat(proofs.isContradictedBy(createAnnouncement(1, 10, 30))).isFalse();
+        assertThat(proofs.isContradictedBy(createAnnouncement(1, 20, 30))).isTrue();
+        assertThat(proofs.isContradictedBy(createAnnouncement(1, 20, 1L << 44))).isTrue();
 
         notices.removeSource(1);
         proofs.resetSource(1);
@@ -99,12 +99,12 @@ class PendingNoticesTest {
         assertThat(notices.getConfirmedRound()).isEqualTo(100);
     }
 
-    private static Statement createStatement(int source, long round, long offset) {
-        Statement statement = new Statement();
-        statement.source = source;
-        statement.provenRound = round;
-        statement.endOffset = offset;
-        return statement;
+    private static DeltaAnnouncement createAnnouncement(int source, long round, long offset) {
+        DeltaAnnouncement announcement = new DeltaAnnouncement();
+        announcement.source = source;
+        announcement.provenRound = round;
+        announcement.endOffset = offset;
+        return announcement;
     }
 
     private void announce(long round, long offset, long lastSequence, char... keys) {
@@ -116,7 +116,7 @@ class PendingNoticesTest {
             notice.writeByte(key).writeByte(0);
         }
         notices.addNotice(1, new RunEntry().read(new ByteReader(notice.toByteArray())), proofs.getCommonRound());
-        proofs.recordStatement(createStatement(1, round, offset));
+        proofs.recordAnnouncement(createAnnouncement(1, round, offset));
     }
 
     private void deliverThrough(long sequence) {

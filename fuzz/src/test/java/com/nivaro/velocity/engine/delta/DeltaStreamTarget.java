@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Passes statements to the owner of the only partition, or a spilled block through its outbox to itself, as the first
+ * Passes announcements to the owner of the only partition, or a spilled block through its outbox to itself, as the first
  * byte selects. They may be refused as malformed, but whatever is logged must apply.
  */
 public final class DeltaStreamTarget implements FuzzTarget {
@@ -54,13 +54,13 @@ public final class DeltaStreamTarget implements FuzzTarget {
             state.applyEntry(1, entry.toByteArray(), 0, null);
             ByteReader newRuns = state.getOutbox().takeNewRuns(new ByteReader());
             byte[] runEntry = newRuns.readBytes(newRuns.getRemaining());
-            Statement statement = new Statement();
-            statement.endOffset = 1;
-            ByteWriter statements = new ByteWriter().writeByte(0).writeLong(1);
-            int prefixOffset = statement.writeHeader(statements);
-            statements.writeBytes(runEntry).endLengthPrefix(prefixOffset);
+            DeltaAnnouncement announcement = new DeltaAnnouncement();
+            announcement.endOffset = 1;
+            ByteWriter announcements = new ByteWriter().writeByte(0).writeLong(1);
+            int prefixOffset = announcement.writeHeader(announcements);
+            announcements.writeBytes(runEntry).endLengthPrefix(prefixOffset);
             return List.of(
-                    statements.toByteArray(),
+                    announcements.toByteArray(),
                     new ByteWriter().writeByte(1).writeBytes(runEntry).toByteArray());
         }
     }
@@ -70,13 +70,13 @@ public final class DeltaStreamTarget implements FuzzTarget {
         try (PartitionState state = createState()) {
             ShardContext context = new ShardContext(null, new LayoutHolder(LAYOUT), null, null, null, null, null, null);
             SourceProofs proofs = new SourceProofs(1, 0);
-            Suppliers suppliers = new Suppliers(context);
+            SourceNodes sourceNodes = new SourceNodes(context);
             OpenEntry log = new OpenEntry(new ByteWriter().writeLong(LOG_TIME));
             DeltaReceiver receiver =
-                    new DeltaReceiver(0, 1, state, log, () -> true, new DeltaFetcher(null, suppliers, 0));
+                    new DeltaReceiver(0, 1, state, log, () -> true, new DeltaFetcher(null, sourceNodes, 0));
             DeltaDestination destination = new DeltaDestination(0, state, proofs);
             destination.receiver = receiver;
-            DeltaSubscriber subscriber = new DeltaSubscriber(context, proofs, suppliers, 0, 0);
+            DeltaSubscriber subscriber = new DeltaSubscriber(context, proofs, sourceNodes, 0, 0);
             subscriber.addDestination(destination);
             try {
                 ByteReader body = new ByteReader(input);
@@ -87,7 +87,7 @@ public final class DeltaStreamTarget implements FuzzTarget {
                     state.getOutbox().writeSpilledBatch(0, 0, record.toByteArray(), batch);
                     receiver.receiveBatch(0, new ByteReader(batch.toByteArray()), 0);
                 } else {
-                    subscriber.receiveStatements(2, body, 0);
+                    subscriber.receiveAnnouncements(2, body, 0);
                 }
             } catch (MalformedDataException _) {
                 // What was staged before the error is still logged.

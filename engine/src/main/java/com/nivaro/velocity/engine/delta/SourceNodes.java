@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
  * The nodes that a shard subscribes to. Each source is taken from its replica in this zone, and a {@link SourceSelector}
  * adds replicas of other zones as needed.
  */
-final class Suppliers {
+final class SourceNodes {
     /**
      * After this time without a proof, a source counts against an owner. It exceeds a failover of the source. Followers
      * count it after half the time, so that a source which no node reaches moves no ownership.
@@ -28,21 +28,21 @@ final class Suppliers {
     private final SourceSelector[] selectors;
     private final int[] zoneNodeIds;
     private final int[] lastSenderIds;
-    private final long[] lastStatementNanos;
+    private final long[] lastAnnouncementNanos;
 
     private final Map<Integer, BitSet> sourcesByNode = new TreeMap<>();
     private int ownerUnreachableCount;
     private int followerUnreachableCount;
 
-    Suppliers(ShardContext context) {
+    SourceNodes(ShardContext context) {
         this.context = context;
         int partitionCount = context.getLayout().getPartitionCount();
         selectors = new SourceSelector[partitionCount];
         Arrays.setAll(selectors, _ -> new SourceSelector());
         zoneNodeIds = new int[partitionCount];
         lastSenderIds = new int[partitionCount];
-        lastStatementNanos = new long[partitionCount];
-        Arrays.fill(lastStatementNanos, Instants.NEVER);
+        lastAnnouncementNanos = new long[partitionCount];
+        Arrays.fill(lastAnnouncementNanos, Instants.NEVER);
     }
 
     Map<Integer, BitSet> getSourcesByNode() {
@@ -56,7 +56,7 @@ final class Suppliers {
 
     /** Returns the node that has recently announced the newest deltas of {@code source}, or {@link NodeAddress#NO_NODE}. */
     int findSender(int source, long nowNanos) {
-        return lastStatementNanos[source] > nowNanos - DeltaIntervals.SUBSCRIPTION_TIMEOUT_NANOS
+        return lastAnnouncementNanos[source] > nowNanos - DeltaIntervals.SUBSCRIPTION_TIMEOUT_NANOS
                 ? lastSenderIds[source]
                 : NodeAddress.NO_NODE;
     }
@@ -71,15 +71,15 @@ final class Suppliers {
 
     void recordSender(int source, int nodeId, long nowNanos) {
         lastSenderIds[source] = nodeId;
-        lastStatementNanos[source] = nowNanos;
+        lastAnnouncementNanos[source] = nowNanos;
     }
 
     void recordProof(int source, int nodeId, long round, long nowNanos) {
         selectors[source].recordAnswer(nodeId, nodeId == zoneNodeIds[source], round, nowNanos);
     }
 
-    /** Selects the suppliers of the round that starts at the instant {@code round}, and of those that follow soon. */
-    void selectSuppliers(long round) {
+    /** Selects the source nodes of the round that starts at the instant {@code round}, and of those that follow soon. */
+    void selectSourceNodes(long round) {
         ClusterLayout layout = context.getLayout();
         int nodeId = context.config().nodeId();
         int zoneIndex = layout.findNode(nodeId) == null ? 0 : layout.getZoneIndex(nodeId);
@@ -88,7 +88,7 @@ final class Suppliers {
         followerUnreachableCount = 0;
         for (int source = 0; source < selectors.length; source++) {
             zoneNodeIds[source] = layout.getReplicas(source).get(zoneIndex).id();
-            addSupplier(zoneNodeIds[source], source);
+            addSourceNode(zoneNodeIds[source], source);
             if (selectors[source].startRound(round, context.messenger().isWritable(zoneNodeIds[source]))) {
                 addFallbacks(layout.getHolders(source), source, round);
             }
@@ -101,7 +101,7 @@ final class Suppliers {
         for (NodeAddress holder : holders) {
             isConnected |= context.messenger().isConnected(holder.id());
             if (selector.isFallbackCandidate(holder.id())) {
-                addSupplier(holder.id(), source);
+                addSourceNode(holder.id(), source);
             }
         }
         if (!isConnected || selector.isUnansweredSince(round - UNREACHABLE_TIMEOUT_NANOS)) {
@@ -112,7 +112,7 @@ final class Suppliers {
         }
     }
 
-    private void addSupplier(int nodeId, int source) {
+    private void addSourceNode(int nodeId, int source) {
         sourcesByNode.computeIfAbsent(nodeId, _ -> new BitSet()).set(source);
     }
 }

@@ -2,8 +2,8 @@ package com.nivaro.velocity.engine.delta;
 
 import com.nivaro.velocity.engine.context.Instants;
 
-/** The progress of one source replica's statements to one subscriber, and the rounds that it has yet to prove. */
-final class Feed {
+/** The progress of one source replica's announcements to one subscriber, and the rounds that it has yet to prove. */
+final class SubscriptionProgress {
     static final long NEEDS_SUMMARY = -1;
 
     /** A power of two that covers the rounds which start during one round trip between zones. */
@@ -12,7 +12,7 @@ final class Feed {
     final DeltaSource source;
     final Subscriber subscriber;
 
-    /** The end of the last statement, or {@link #NEEDS_SUMMARY}. */
+    /** The end of the last announcement, or {@link #NEEDS_SUMMARY}. */
     long sentOffset = NEEDS_SUMMARY;
 
     /** A ring of pairs: a subscriber's round, and a round of the source's replication that started after it. */
@@ -21,7 +21,7 @@ final class Feed {
     private int head;
     private int waitingCount;
 
-    Feed(DeltaSource source, Subscriber subscriber) {
+    SubscriptionProgress(DeltaSource source, Subscriber subscriber) {
         this.source = source;
         this.subscriber = subscriber;
     }
