@@ -29,6 +29,8 @@ All decisions are refused, not only guarded appends, because one on a key or an 
 `CallerClockTest` failed in three of five methods before the node compared the times, and `CutTimeTest` took the misdated backup. `CallerClocksTest` has the delays, pauses and suspensions.
 `UndetectableClockFaultsTest` now states what holds for a caller that sends no time.
 
+On real processes, one run of the fault suite's four clock faults at 2,000/s had no error, so one wrong node accused no caller. With all nodes 10 minutes slow, `import` waited and rejected no row.
+
 ## Cost
 
 A `CLOCK` frame is 8 bytes longer, and now precedes reads too: at most one per millisecond and connection, with one reading of the wall clock on each side. A request pays one comparison on the node and one in the client.

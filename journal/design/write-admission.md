@@ -34,14 +34,18 @@ A stall of all disks for 80 ms at 90% utilization therefore causes no refusal.
 
 ## Real processes
 
-The case above, on 4 CPUs of a busy machine, one run each:
+The case above, on 4 CPUs of a busy machine:
 
 | Case | Longest gap of a partition before | After | Disk reads/s |
 |---|---|---|---|
 | 30,000/s | 14.8 to 22.9 s | 0.46 s | 8,781 of 9,000 |
+| The same, later, on a larger store and a busier machine | | 0.16 s | 5,980 of 9,000 |
+| 30,000/s with a timeout of 60 s | 0.5 to 0.7 s | 1.14 s | 8,761 of 9,000 |
+| 7,000/s, within the capacity | 0.3 s | 0.07 s, and no error | 3,299 |
 | 13,000/s and a killed node | 22.1 to 26.3 s | 0.14 s | 5,624 of 6,000 |
 
 **Cost.** A write that reads no disk pays two comparisons. A burst that would have finished in the last quarter of its timeout gets `overloaded` instead, and so does one that queues over 500 ms of lookups.
 
-**Open.** A quarter to a half of the failures in these runs were `outcome_unknown`. The likely cause is that an owner hands its partition over after a wait of 300 ms, also when every disk is overloaded.
+**Open.** A sixth to a half of the failures with a timeout of 2 s were `outcome_unknown`. An owner hands its partition over after a wait of 300 ms, also when every disk is overloaded,
+and the logs show such a change every few seconds. That is the likely cause of those failures, and of the second run's idle third of the disks.
 The Java client's default `maxInFlight` of 65,536 is 65 ms at 1,000,000/s, so at that rate one client refuses calls during a stall of 80 ms whatever the nodes do.
