@@ -45,13 +45,24 @@ class MetricsTest extends FakeClusterFixture {
     @Test
     void recordsEachCallOnceAndBeforeItsCallbacks() throws Exception {
         replaceClient(cluster.createBuilder().maxInFlight(1).observer(new MicrometerObserver(registry)));
+        // A read that is not answered within 25 ms is hedged, so reads bypass the queue of expected requests.
+        CompletableFuture<Void> readAtNode2 = new CompletableFuture<>();
+        var enqueuer = cluster.handler;
+        cluster.handler = request -> {
+            if (request.type() != FrameType.READ_AGGREGATES) {
+                enqueuer.accept(request);
+            } else if (request.nodeId() == 2) {
+                readAtNode2.complete(null);
+                request.answerAggregates();
+            }
+        };
         CompletableFuture<Long> countInCallback = client.appendAsync(
                         STREAM, FakeCluster.createEvent(), AppendOptions.DEFAULTS.withInclude(List.of("merchant")))
                 .thenApply(result -> getTimer("append", "ok").count());
         assertFailure(startAppend(), ErrorCode.OVERLOADED);
         cluster.takeRequest(FrameType.APPEND, 1).answerAppend(1);
-        cluster.takeRequest(FrameType.READ_AGGREGATES, 2).answerAggregates();
         assertThat(countInCallback.get()).isOne();
+        assertThat(readAtNode2).isDone();
 
         CompletableFuture<Long> countInErrorCallback = startAppend()
                 .handle((result, failure) -> getTimer("append", "too_large").count());
