@@ -55,7 +55,7 @@ The client now stores one offset for each answer also without `readYourWrites`.
 ## Evidence and cost
 
 Both expected failures of `UncommittedSuffixTest` pass. `ForkedHistoryTest` forks at random, and passed 400 seeds. Its first version failed for a reason in the simulator: a machine that returned from a power loss never reset its
-connections, as TCP does, so a third replica that became the owner did not skip. `RecentEpochsTest` covers eviction, the checkpoint and the limit of skips.
+connections, as TCP does, so a third replica that became the owner did not skip. With the feature switched off, 13 of its 20 seeds fail, and so do both cases of `RolledBackDisksTest`. On real processes, 0 of 20 lost tokens are accepted; the second refund is still approved there, because no caller that saw the first one has kept running. `RecentEpochsTest` covers eviction, the checkpoint and the limit of skips.
 
 Each command costs one comparison of epochs, and each token one comparison unless it is older than the current epoch. A checkpoint and a feed page grow by at most 33 entries of about 20 bytes. A cursor grows by 4 to 8 bytes for each mark.
 

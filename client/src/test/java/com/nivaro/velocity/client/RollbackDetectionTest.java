@@ -53,7 +53,7 @@ class RollbackDetectionTest extends FakeClusterFixture {
         cluster.getNode(3).close();
         FakeRequest check = checks.take();
         assertThat(check.body()).endsWith((byte) ACKNOWLEDGED_OFFSET);
-        assertFailure(startShortAppend(), ErrorCode.NO_QUORUM);
+        assertFailure(startShortAppend(), ErrorCode.NO_QUORUM, "must first confirm");
         CompletableFuture<AppendResult> append = startAppend();
 
         check.answerRead(answer -> answer.writeEnum(PositionStatus.LOST));

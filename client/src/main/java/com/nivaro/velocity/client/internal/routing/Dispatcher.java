@@ -509,6 +509,9 @@ public final class Dispatcher {
                     case OPERATOR -> "node " + request.pinnedNodeId;
                     case WRITE, READ -> "partition " + request.partition;
                 });
+        if (request.kind == Request.Kind.WRITE && rollbackDetector.blocksWrite(request)) {
+            message.append(", which must first confirm that it has kept this client's acknowledged writes");
+        }
         for (Connection connection :
                 discovery ? pool.getConnections(NodeAddress.NO_NODE) : Arrays.asList(request.candidates)) {
             if (!connection.isReady()) {
