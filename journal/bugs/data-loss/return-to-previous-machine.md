@@ -72,9 +72,9 @@ reduces a generation to whether the current disk and its copy contain it, so the
 ## What remains
 
 A return to a suspended marker is invisible if the one peer that knew of the later run has lost its disk too. Both disks that had the later writes are then gone, and
-all three nodes are in the state of a clean stop with one emptied directory. `CleanRebootTest` has both histories, this one as expected to fail.
+all three nodes are in the state of a clean stop with one emptied directory. `CleanRebootTest` has both histories.
 The return cannot be told apart, but the run in between mostly can: a disk that is known to be a copy no longer resumes by its certificate, and so needs both peers
-(`CleanRebootTest.needsBothPeersOnAnotherMachineWithCopiedFiles`, which failed before). That leaves block-level clones. The cost is that copying a node's files to another machine while a zone
+(`CleanRebootTest.needsBothPeersOnAnotherMachineWithCopiedFiles`, which failed before). That left block-level clones, until [the machine was recorded](return-from-a-block-level-clone.md). The cost is that copying a node's files to another machine while a zone
 is down stops its partitions until that zone returns. Waiting or warning at the return was rejected, because it would also follow every stop of all nodes with one lost disk.
 The rule only removes a way to be verified. A model without generations, in which every disk ignores its certificate, has no violation in 1.6 and 3.2 million states.
 A rollback with memory is invisible if the only reachable peer has seen nothing after the snapshot: it went down within a second of it, or before. That peer and the

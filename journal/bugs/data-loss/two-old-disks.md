@@ -37,7 +37,7 @@ taken before node 3 went down, but after the last generation that it stored, and
 Only a client knows the difference. Its token names an offset that the partition has not reached, so its read ends with `position_not_reached` until new writes
 pass that offset. That was wrong: the next election's skip passed it at once. [The epoch history](../../design/epoch-history.md) corrects this. A token does not stop the partition: tokens are not authenticated, so any reader could then stop all writes with an invented one.
 
-`OldDiskTest.waitsAfterTwoBlockLevelRollbacksThatNothingShows` keeps this case as an expected failure.
+The proof assumes that nothing on the two disks says that the third replica was down. Since 0.4.0 they [record that after 60 s](snapshots-after-a-silent-voter.md).
 
 ## Evidence
 

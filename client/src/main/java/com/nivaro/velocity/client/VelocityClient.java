@@ -213,6 +213,15 @@ public final class VelocityClient implements AutoCloseable {
         waitFor(this::checkpointAsync);
     }
 
+    /** States that the disk of {@code nodeId} was not restored from a snapshot, when the status asks for that. It lasts until the node stops. */
+    public CompletableFuture<Void> confirmDisksAsync(int nodeId) {
+        return calls.startCall("confirm_disks", null, call -> OperatorCalls.confirmDisks(call, nodeId));
+    }
+
+    public void confirmDisks(int nodeId) {
+        waitForWrite(() -> confirmDisksAsync(nodeId));
+    }
+
     /**
      * Lets the waiting replicas of {@code nodeId} continue from the best remaining log. Acknowledged writes can be lost. They
      * still wait for every other holder of their partition, except for {@code givenUpNodeIds}. Reads the status first, with a

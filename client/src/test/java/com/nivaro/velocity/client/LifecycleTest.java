@@ -177,5 +177,11 @@ class LifecycleTest extends FakeClusterFixture {
                 .anyMatch(request -> request.partition() == ClusterLayout.METADATA_PARTITION)
                 .allMatch(request -> request.type() == FrameType.ACCEPT_DATA_LOSS && request.nodeId() == 3);
         assertFailure(client.acceptDataLossAsync(4), ErrorCode.INVALID_INPUT, "id=4");
+        requests.clear();
+        client.confirmDisks(2);
+        assertThat(requests)
+                .hasSize(FakeCluster.PARTITION_COUNT + 1)
+                .allMatch(request -> request.type() == FrameType.CONFIRM_DISKS && request.nodeId() == 2);
+        assertFailure(client.confirmDisksAsync(4), ErrorCode.INVALID_INPUT, "id=4");
     }
 }

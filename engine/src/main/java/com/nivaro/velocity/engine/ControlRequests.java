@@ -19,6 +19,10 @@ record ControlRequests(ReplicaSet replicas, StatusReporter statusReporter) {
                 replicas.getReplica(partition).getRaft().acceptDataLoss(LossCommand.readGivenUpNodeIds(body));
                 request.answerEmpty();
             }
+            case CONFIRM_DISKS -> {
+                replicas.getReplica(partition).getRaft().confirmDisk();
+                request.answerEmpty();
+            }
             default -> throw new MalformedDataException("frame type %s has no control handler".formatted(type));
         }
     }

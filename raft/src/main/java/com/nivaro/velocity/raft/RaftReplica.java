@@ -40,6 +40,7 @@ import com.nivaro.velocity.raft.role.Handover;
 import com.nivaro.velocity.raft.role.OwnerRole;
 import com.nivaro.velocity.raft.role.Role;
 import com.nivaro.velocity.raft.verification.CheckpointRepair;
+import com.nivaro.velocity.raft.verification.DiskConfirmation;
 import com.nivaro.velocity.raft.verification.GenerationExchange;
 import com.nivaro.velocity.raft.verification.LogCopy;
 import com.nivaro.velocity.raft.verification.RebootCertificates;
@@ -67,6 +68,7 @@ public final class RaftReplica {
     private final Election election;
     private final Handover handover;
     private final GenerationExchange generations;
+    private final DiskConfirmation confirmation;
     private final Verification verification;
     private final LogCopy logCopy;
     private final RebootCertificates certificates;
@@ -94,7 +96,8 @@ public final class RaftReplica {
         election = new Election(context);
         handover = new Handover(context);
         generations = new GenerationExchange(context);
-        verification = new Verification(context, generations);
+        confirmation = new DiskConfirmation(context, generations);
+        verification = new Verification(context, generations, confirmation);
         logCopy = new LogCopy(context);
         certificates = new RebootCertificates(context);
         repair = new CheckpointRepair(context);
@@ -196,6 +199,7 @@ public final class RaftReplica {
             pollVerification();
         }
         generations.poll();
+        confirmation.poll();
         pollRole();
         role.advanceCommitIndex();
         applyCommittedEntries();
@@ -450,6 +454,12 @@ public final class RaftReplica {
         context.requestPoll();
     }
 
+    /** The operator's command: the disk of this start was not restored from a snapshot. */
+    public void confirmDisk() {
+        confirmation.confirmDisk();
+        context.requestPoll();
+    }
+
     private Configuration getAppliedConfiguration() {
         return log.configurations.getConfiguration(log.getAppliedIndex());
     }
@@ -512,7 +522,7 @@ public final class RaftReplica {
                         ? VerifyResponse.LEARNER
                         : 0)
                 | (certificates.confirmCertificate(peerId, request) ? VerifyResponse.CERTIFIED : 0);
-        context.sendWhenDurable(peerId, verification.createResponse(request.nonce(), flags));
+        context.sendWhenDurable(peerId, verification.createResponse(peerId, request.nonce(), flags));
     }
 
     private void restartIfOld(boolean isDiskOld) {

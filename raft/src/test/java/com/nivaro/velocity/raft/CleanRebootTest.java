@@ -4,10 +4,10 @@ import static com.nivaro.velocity.raft.log.RecoveredLog.Condition.UNVERIFIED;
 import static com.nivaro.velocity.raft.log.RecoveredLog.Condition.VERIFIED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.raft.context.RaftOptions;
 import com.nivaro.velocity.raft.log.ConfigurationEntries;
 import com.nivaro.velocity.raft.log.FileIdentity;
+import com.nivaro.velocity.raft.log.MachineIdentity;
 import com.nivaro.velocity.raft.log.RecoveredLog;
 import com.nivaro.velocity.raft.message.Message;
 import com.nivaro.velocity.raft.quorum.Configuration;
@@ -171,30 +171,53 @@ class CleanRebootTest {
         assertThat(group.waitForOwner().appliedValues).containsExactly(1, 2, 3);
     }
 
-    /** Every disk and marker is as in the previous test; see {@code journal/bugs/data-loss/return-to-previous-machine.md}. */
+    /** A return to the suspended marker would otherwise look like the previous test, and lose what the clone acknowledged. */
     @Test
-    @ExpectedToFail(message = "the values of an owner")
-    void waitsAfterAReturnToASuspendedMarkerWhosePeerHasLostItsDisk() {
+    void acknowledgesNothingOnABlockLevelCloneThatAReturnCouldLose() {
         group.waitUntil(node.replica::prepareReboot);
-        int peerId = node.suspensionPeerId;
-        Runnable oldDisk = node.copyDisk();
-        node.reboot();
-        group.commitValue(3);
+        Runnable previousMachine = node.copyDiskAndMarker();
+        MachineIdentity firstMachine = node.machine;
+        node.machine = new MachineIdentity(2, 2);
+        for (int startIndex = 0; startIndex < 2; startIndex++) {
+            node.reboot();
+            assertWaitsForThirdNode();
+            assertThat(group.findOwner()).isEmpty();
+        }
 
         group.nodes.forEach(each -> each.isPeerReachable = _ -> true);
         group.getNode(1).startWithEmptyDisk();
-        oldDisk.run();
-        node.suspensionPeerId = peerId;
-        node.start(UNVERIFIED);
+        node.machine = firstMachine;
+        previousMachine.run();
         group.getNode(3).start(VERIFIED);
-        group.runForMillis(5_000);
-        group.findOwner()
-                .ifPresent(owner -> assertThat(owner.appliedValues)
-                        .as("the values of an owner")
-                        .contains(3));
+        group.commitValue(3);
+        assertThat(group.waitForOwner().appliedValues).containsExactly(1, 2, 3);
     }
 
-    /** The previous test starts with a block-level clone. A copy of the files acknowledges nothing that a return could lose. */
+    @Test
+    void resumesByItsCertificateOnceItHasBeenVerifiedOnTheNewMachine() {
+        node.machine = new MachineIdentity(2, 2);
+        group.getNode(3).isRunning = true;
+        node.reboot();
+        group.waitUntil(() -> node.isMarkedVerified);
+        group.getNode(3).isRunning = false;
+        group.commitValue(3);
+
+        group.waitUntil(node.replica::prepareReboot);
+        node.reboot();
+        group.commitValue(4);
+        assertThat(node.isMarkedVerified).isTrue();
+    }
+
+    @Test
+    void resumesByItsCertificateInAContainerThatShowsNoMachine() {
+        group.waitUntil(node.replica::prepareReboot);
+        node.machine = MachineIdentity.UNKNOWN;
+        node.reboot();
+        group.commitValue(3);
+        assertThat(node.isMarkedVerified).isTrue();
+    }
+
+    /** A copy of the files acknowledges nothing that a return could lose. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void needsBothPeersOnAnotherMachineWithCopiedFiles(boolean keepsDirectory) {

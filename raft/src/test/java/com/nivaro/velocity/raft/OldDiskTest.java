@@ -5,7 +5,6 @@ import static com.nivaro.velocity.raft.log.RecoveredLog.Condition.UNVERIFIED;
 import static com.nivaro.velocity.raft.log.RecoveredLog.Condition.VERIFIED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.raft.context.RaftOptions;
 import com.nivaro.velocity.raft.log.FileIdentity;
@@ -165,21 +164,6 @@ class OldDiskTest {
         }
         group.getNode(3).start(VERIFIED);
         assertWaitsForOperator();
-    }
-
-    /** The three disks equal those after a power loss; see {@code journal/bugs/data-loss/two-old-disks.md}. */
-    @Test
-    @ExpectedToFail(message = "an owner that lacks an acknowledged value")
-    void waitsAfterTwoBlockLevelRollbacksThatNothingShows() {
-        group.getNode(3).isRunning = false;
-        List<Runnable> oldDisks = copyFirstTwoDisks();
-        group.commitValue(2);
-        oldDisks.forEach(Runnable::run);
-        group.getNode(3).reboot();
-        group.runForMillis(OBSERVATION_MILLIS);
-        assertThat(group.findOwner())
-                .as("an owner that lacks an acknowledged value")
-                .isEmpty();
     }
 
     @Test

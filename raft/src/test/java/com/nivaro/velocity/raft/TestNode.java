@@ -1,12 +1,15 @@
 package com.nivaro.velocity.raft;
 
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.upgrade.FeatureGate;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.raft.context.RaftHost;
 import com.nivaro.velocity.raft.log.EntryType;
 import com.nivaro.velocity.raft.log.FileIdentity;
 import com.nivaro.velocity.raft.log.LogEntry;
 import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.log.LogStorage;
+import com.nivaro.velocity.raft.log.MachineIdentity;
 import com.nivaro.velocity.raft.log.RecoveredLog;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import java.util.ArrayList;
@@ -40,6 +43,8 @@ public final class TestNode implements RaftHost, LogStorage {
     public boolean hasDamagedCheckpoint;
 
     FileIdentity fileIdentity = new FileIdentity(1, 1);
+    MachineIdentity machine = new MachineIdentity(1, 1);
+    int featureLevel = FeatureRange.CURRENT_BUILD.maxLevel();
     int suspensionPeerId;
     int storageReadCount;
     long releasedIndex;
@@ -69,11 +74,12 @@ public final class TestNode implements RaftHost, LogStorage {
         pendingReads.clear();
         appliedValues.clear();
         RecoveredLog log = new RecoveredLog(
-                hardState,
-                List.copyOf(entries.tailMap(checkpoint.index() + 1).values()),
-                condition,
-                suspensionPeerId,
-                fileIdentity);
+                        hardState,
+                        List.copyOf(entries.tailMap(checkpoint.index() + 1).values()),
+                        condition,
+                        suspensionPeerId,
+                        fileIdentity)
+                .withMachine(machine);
         replica = new RaftReplica(
                 id, group.membership, checkpoint, log, this, this, group.options, ++group.startCount, group.nowNanos);
         isRunning = true;
@@ -163,6 +169,11 @@ public final class TestNode implements RaftHost, LogStorage {
     @Override
     public boolean hasRecentInput(int nodeId) {
         return hasPeerInput.test(nodeId);
+    }
+
+    @Override
+    public FeatureGate getFeatureGate() {
+        return level -> level <= featureLevel;
     }
 
     @Override

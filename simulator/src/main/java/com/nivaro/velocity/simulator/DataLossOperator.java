@@ -2,10 +2,10 @@ package com.nivaro.velocity.simulator;
 
 import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 
-import com.nivaro.velocity.protocol.ShardStatus;
 import com.nivaro.velocity.simulator.cluster.SimulatedCluster;
 import com.nivaro.velocity.simulator.cluster.SimulatedNode;
 import com.nivaro.velocity.simulator.history.Operation.AcceptDataLoss;
+import com.nivaro.velocity.simulator.history.Operation.ConfirmDisks;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
@@ -13,7 +13,8 @@ import java.util.function.Consumer;
 
 /**
  * Follows the runbook once all nodes are up: accepts data loss on one replica whose status keeps asking for it. It does
- * so only where a disk was really lost, so that any other wait fails the run.
+ * so only where a disk was really lost, so that any other wait fails the run. It confirms a disk only if that
+ * was not restored.
  */
 final class DataLossOperator {
     private static final long CHECK_INTERVAL_NANOS = 400 * MILLISECOND;
@@ -42,6 +43,10 @@ final class DataLossOperator {
             return;
         }
         for (int partition = 0; partition < cluster.getLayout().getPartitionCount(); partition++) {
+            if (confirmCurrentDisk(partition)) {
+                waitingPartitions.remove(partition);
+                continue;
+            }
             Optional<SimulatedNode> node = findWaitingNode(partition);
             if (node.isEmpty()) {
                 waitingPartitions.remove(partition);
@@ -57,18 +62,42 @@ final class DataLossOperator {
         cluster.getScheduler().schedule(CHECK_INTERVAL_NANOS, this::checkPartitions);
     }
 
+    /** Returns whether a replica asks for a confirmation that can be given. */
+    private boolean confirmCurrentDisk(int partition) {
+        for (SimulatedNode node : cluster.listHolders(partition)) {
+            if (!node.getDisk().isAwaitingRepair(partition)
+                    && hasProblem(node, partition, "`velocity node confirm-disks %s`".formatted(node.getId()))) {
+                trace.accept("the disk is confirmed for partition=" + partition + " on node=" + node.getId());
+                cluster.countEvent("confirmed_disks");
+                clients.sendAttempt(
+                        new ConfirmDisks(cluster.findKey("key-", partition)), node.getId(), TIMEOUT_MILLIS, _ -> {});
+                return true;
+            }
+        }
+        return false;
+    }
+
     private Optional<SimulatedNode> findWaitingNode(int partition) {
         if (cluster.listHolders(partition).stream()
                 .noneMatch(node -> node.getDisk().isAwaitingRepair())) {
             return Optional.empty();
         }
         return cluster.listHolders(partition).stream()
-                .filter(node -> node.getReplicaStatuses().stream()
-                        .anyMatch(replica -> replica.partition() == partition && asksForOperator(replica)))
+                .filter(node -> hasProblem(node, partition, "acknowledged writes may be lost")
+                        || (hasProblem(node, partition, "if both disks were") && hasTwoRestoredDisks(partition)))
                 .findFirst();
     }
 
-    private static boolean asksForOperator(ShardStatus.Replica replica) {
-        return replica.problem().contains("acknowledged writes may be lost");
+    private boolean hasTwoRestoredDisks(int partition) {
+        return cluster.listHolders(partition).stream()
+                        .filter(node -> node.getDisk().isAwaitingRepair(partition))
+                        .count()
+                > 1;
+    }
+
+    private static boolean hasProblem(SimulatedNode node, int partition, String text) {
+        return node.getReplicaStatuses().stream()
+                .anyMatch(replica ->
+                        replica.partition() == partition && replica.problem().contains(text));
     }
 }

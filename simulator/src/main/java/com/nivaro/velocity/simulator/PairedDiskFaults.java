@@ -40,8 +40,16 @@ record PairedDiskFaults(Simulation simulation, SplittableRandom random, Consumer
                 .max()
                 .orElse(0);
         boolean restoresTwoDisks = !emptiesAllDisks && random.nextBoolean();
+        boolean followsSilence = restoresTwoDisks
+                && cluster.getSettings().raftOptions().voterSilenceNanos() == Simulation.SHORT_VOTER_SILENCE_NANOS;
+        if (followsSilence) {
+            // The third replica learns nothing that could expose the two backups.
+            nodes.getLast().kill();
+            simulation.scheduler.runFor(OBSERVATION_MILLIS * MILLISECOND);
+            nodes.get(1).getDisk().takeBackup();
+        }
         nodes.getFirst().getDisk().takeBackup();
-        if (restoresTwoDisks) {
+        if (restoresTwoDisks && !followsSilence) {
             nodes.get(1).getDisk().takeBackup();
             // The third replica so learns of a later generation of each disk.
             nodes.forEach(SimulatedNode::cutPower);
@@ -51,8 +59,9 @@ record PairedDiskFaults(Simulation simulation, SplittableRandom random, Consumer
         nodes.getLast().kill();
         List<Append> charges = appendCharges("lost-");
 
+        String twoDisksName = followsSilence ? "two_snapshots_after_silence" : "two_old_disks";
         String eventName =
-                emptiesAllDisks ? "wiped_replica_sets" : restoresTwoDisks ? "two_old_disks" : "old_and_wiped_disks";
+                emptiesAllDisks ? "wiped_replica_sets" : restoresTwoDisks ? twoDisksName : "old_and_wiped_disks";
         trace.accept(eventName);
         cluster.countEvent(eventName);
         nodes.getFirst().cutPower();

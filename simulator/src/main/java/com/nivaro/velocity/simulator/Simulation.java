@@ -29,6 +29,9 @@ import java.util.function.Consumer;
 
 /** One run: a cluster, its clients and their history. A seed determines all of it. */
 final class Simulation implements AutoCloseable {
+    /** Ordinary faults outlast it, whereas no run reaches the default. */
+    static final long SHORT_VOTER_SILENCE_NANOS = 150 * MILLISECOND;
+
     private static final long LIVENESS_TIMEOUT_NANOS = 10_000 * MILLISECOND;
     private static final long BACKFILL_TIMEOUT_NANOS = 2_000 * MILLISECOND;
 
@@ -76,6 +79,9 @@ final class Simulation implements AutoCloseable {
         }
         if (forcesRealStore || seed % 4 == 0) {
             settings = settings.withRealStore();
+        }
+        if (seed % 3 == 0) {
+            settings = settings.withVoterSilenceNanos(SHORT_VOTER_SILENCE_NANOS);
         }
         trace.accept(settings.toString());
         try (Simulation simulation = new Simulation(settings, random)) {

@@ -29,6 +29,7 @@ class RandomFaultsTest {
                         "crashed_store_checkpoints",
                         "old_and_wiped_disks",
                         "two_old_disks",
+                        "confirmed_disks",
                         "returns_to_previous_machine",
                         "wiped_replica_sets",
                         "accepted_data_losses");

@@ -20,9 +20,29 @@ import tools.jackson.databind.node.ObjectNode;
             MembershipCommands.RemoveCommand.class,
             MembershipCommands.ReplaceCommand.class,
             SafeToStopCommand.class,
+            NodeCommand.ConfirmDisksCommand.class,
             NodeCommand.AcceptDataLossCommand.class
         })
 public final class NodeCommand {
+    @Command(
+            name = "confirm-disks",
+            description = "State that the disk of a node was not restored from a snapshot, when `status` asks for that."
+                    + " If it was, acknowledged writes can be lost without a record.")
+    static final class ConfirmDisksCommand extends ClientCommand {
+        @Parameters(paramLabel = "NODE_ID")
+        private int nodeId;
+
+        @Override
+        protected Output sendRequests(VelocityClient client) {
+            client.confirmDisks(nodeId);
+            return new Output(JsonNodeFactory.instance
+                    .objectNode()
+                    .put("status", "confirmed")
+                    .put("node_id", nodeId)
+                    .toString());
+        }
+    }
+
     @Command(
             name = "accept-data-loss",
             description = "Let a node continue from the best remaining log. Acknowledged writes can be lost,"

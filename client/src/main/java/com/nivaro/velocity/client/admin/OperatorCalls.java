@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
-/** Status, checkpoints and the acceptance of data loss. */
+/** Status, checkpoints, the confirmation of disks and the acceptance of data loss. */
 public final class OperatorCalls {
     private OperatorCalls() {}
 
@@ -41,6 +41,10 @@ public final class OperatorCalls {
                 FrameType.ACCEPT_DATA_LOSS,
                 command.nodeId(),
                 body -> LossCommand.writeGivenUpNodeIds(body, command.givenUpNodeIds()));
+    }
+
+    public static CompletableFuture<Void> confirmDisks(Call call, int nodeId) {
+        return sendToAllGroups(call, FrameType.CONFIRM_DISKS, nodeId, body -> {});
     }
 
     /** Sends a command to every replica of {@code nodeId}, including that of the metadata group. */

@@ -19,6 +19,9 @@ public enum Feature {
 
     /** Clients check their acknowledged offsets with {@code READ_POSITION}, and a lost one stops decisions. */
     POSITION_CHECKS(3),
+
+    /** A replica's hard state records its machine and its silent voters. */
+    DISK_CONFIRMATION(3),
     ;
 
     private final int level;

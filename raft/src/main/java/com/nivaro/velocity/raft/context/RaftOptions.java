@@ -9,6 +9,7 @@ package com.nivaro.velocity.raft.context;
  * @param commitDelayNanos how long after a message the commit index waits for another message to carry it
  * @param diskTimeoutNanos how long a write may stay unsynced, or wait for a lookup, before the replica gives up ownership
  * @param preferredOwnerDelayNanos how long the preferred owner must be healthy before it gets ownership back
+ * @param voterSilenceNanos how long a voter must be silent before the replica records that; see {@code DiskConfirmation}
  */
 public record RaftOptions(
         long heartbeatNanos,
@@ -17,6 +18,7 @@ public record RaftOptions(
         long commitDelayNanos,
         long diskTimeoutNanos,
         long preferredOwnerDelayNanos,
+        long voterSilenceNanos,
         SizeLimits sizeLimits) {
     public static final RaftOptions DEFAULTS = new RaftOptions(
             20_000_000,
@@ -25,6 +27,7 @@ public record RaftOptions(
             1_000_000,
             300_000_000,
             3_000_000_000L,
+            60_000_000_000L,
             new SizeLimits(256 << 10, 2 << 20, 256 << 10, 8 << 20, 32 << 20));
 
     /**
@@ -80,6 +83,7 @@ public record RaftOptions(
                 commitDelayNanos,
                 diskTimeoutNanos,
                 preferredOwnerDelayNanos,
+                voterSilenceNanos,
                 limits);
     }
 
@@ -91,6 +95,19 @@ public record RaftOptions(
                 commitDelayNanos,
                 diskTimeoutNanos,
                 delayNanos,
+                voterSilenceNanos,
+                sizeLimits);
+    }
+
+    public RaftOptions withVoterSilenceNanos(long silenceNanos) {
+        return new RaftOptions(
+                heartbeatNanos,
+                electionTimeoutNanos,
+                roundIntervalNanos,
+                commitDelayNanos,
+                diskTimeoutNanos,
+                preferredOwnerDelayNanos,
+                silenceNanos,
                 sizeLimits);
     }
 }

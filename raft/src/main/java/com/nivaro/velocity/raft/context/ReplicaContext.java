@@ -8,10 +8,12 @@ import com.nivaro.velocity.raft.log.GenerationState;
 import com.nivaro.velocity.raft.log.HardState;
 import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.log.LogStorage;
+import com.nivaro.velocity.raft.log.MachineIdentity;
 import com.nivaro.velocity.raft.log.RaftLog;
 import com.nivaro.velocity.raft.log.RecoveredLog;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.raft.log.StoredState;
+import com.nivaro.velocity.raft.log.VerifiedRun;
 import com.nivaro.velocity.raft.log.WriteTracker;
 import com.nivaro.velocity.raft.message.Message;
 import com.nivaro.velocity.raft.quorum.Configuration;
@@ -52,6 +54,7 @@ public final class ReplicaContext {
     public boolean isMarkerUnconfirmed;
 
     public final FileIdentity fileIdentity;
+    public final MachineIdentity machine;
 
     /** See {@link RecoveredLog#detachedEnd}. */
     public final LogPosition detachedLogEnd;
@@ -75,6 +78,7 @@ public final class ReplicaContext {
     private long lastSession;
     private HardState hardState;
     private @Nullable GenerationState generations;
+    private VerifiedRun lastRun;
     private long hardStateSequence;
     private int ownerNodeId = NO_NODE;
 
@@ -98,6 +102,7 @@ public final class ReplicaContext {
         incarnation = random.nextLong();
         nonce = incarnation;
         fileIdentity = recovered.fileIdentity();
+        machine = recovered.machine();
         detachedLogEnd = recovered.detachedEnd();
         writes = new WriteTracker(options.diskTimeoutNanos());
         electionBackoff = new ElectionBackoff(options.electionTimeoutNanos());
@@ -106,6 +111,7 @@ public final class ReplicaContext {
         StoredState stored = StoredState.decode(recovered.hardState());
         hardState = stored.hardState();
         generations = stored.generations();
+        lastRun = stored.lastRun();
         boolean isLost = hardState.isLost() || recovered.condition() == RecoveredLog.Condition.LOST;
         boolean isMarkerVoid = isLost || (generations != null && generations.isSuspect());
         isMarkerUnconfirmed = !isMarkerVoid && recovered.condition() == RecoveredLog.Condition.VERIFIED;
@@ -209,7 +215,7 @@ public final class ReplicaContext {
 
     private void writeHardState(HardState state) {
         hardState = state;
-        hardStateSequence = writes.recordWrite(storage.saveHardState(new StoredState(state, generations).encode()));
+        hardStateSequence = writeStoredState();
     }
 
     /** Returns null until the first generation of a new or converted disk has begun. */
@@ -220,7 +226,21 @@ public final class ReplicaContext {
     /** Delays no vote and no campaign, unlike {@link #saveHardState}. */
     public void saveGenerations(GenerationState state) {
         generations = state;
-        writes.recordWrite(storage.saveHardState(new StoredState(hardState, state).encode()));
+        writeStoredState();
+    }
+
+    public VerifiedRun getLastRun() {
+        return lastRun;
+    }
+
+    /** Delays no vote and no campaign. */
+    public void saveLastRun(VerifiedRun run) {
+        lastRun = run;
+        writeStoredState();
+    }
+
+    private long writeStoredState() {
+        return writes.recordWrite(storage.saveHardState(new StoredState(hardState, generations, lastRun).encode()));
     }
 
     /** Returns whether this unverified start has found a marker that is level with its disk. */

@@ -12,6 +12,7 @@ import java.util.List;
  * @param suspensionPeerId what the marker holds from {@link LogStorage#setSuspended}, or {@code NO_NODE}
  * @param fileIdentity changes when the log's files are copied
  * @param detachedEnd the end of a log that stays on disk while its checkpoint is unreadable, or {@link LogPosition#START}
+ * @param machine that on which the log was opened
  */
 public record RecoveredLog(
         byte[] hardState,
@@ -19,7 +20,18 @@ public record RecoveredLog(
         Condition condition,
         int suspensionPeerId,
         FileIdentity fileIdentity,
-        LogPosition detachedEnd) {
+        LogPosition detachedEnd,
+        MachineIdentity machine) {
+    public RecoveredLog(
+            byte[] hardState,
+            List<LogEntry> entries,
+            Condition condition,
+            int suspensionPeerId,
+            FileIdentity fileIdentity,
+            LogPosition detachedEnd) {
+        this(hardState, entries, condition, suspensionPeerId, fileIdentity, detachedEnd, MachineIdentity.UNKNOWN);
+    }
+
     public RecoveredLog(byte[] hardState, List<LogEntry> entries, Condition condition, int suspensionPeerId) {
         this(hardState, entries, condition, suspensionPeerId, FileIdentity.UNKNOWN);
     }
@@ -35,6 +47,10 @@ public record RecoveredLog(
 
     public RecoveredLog(byte[] hardState, List<LogEntry> entries, Condition condition) {
         this(hardState, entries, condition, NodeAddress.NO_NODE);
+    }
+
+    public RecoveredLog withMachine(MachineIdentity newMachine) {
+        return new RecoveredLog(hardState, entries, condition, suspensionPeerId, fileIdentity, detachedEnd, newMachine);
     }
 
     /** What storage can tell about the age of the disk. */

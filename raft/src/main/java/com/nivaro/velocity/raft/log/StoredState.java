@@ -5,20 +5,26 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The bytes of {@link LogStorage#saveHardState}.
+ * The bytes of {@link LogStorage#saveHardState}, in the oldest format that holds the components.
  *
  * @param generations null on a new or converted disk, in which case the bytes are those of {@code hardState}
+ * @param lastRun {@link VerifiedRun#UNKNOWN} until {@code Feature.DISK_CONFIRMATION} is active
  */
-public record StoredState(HardState hardState, @Nullable GenerationState generations) {
+public record StoredState(HardState hardState, @Nullable GenerationState generations, VerifiedRun lastRun) {
     /** Versions 1 and 2 are those of {@link HardState}. */
-    private static final int FORMAT_VERSION = 3;
+    private static final int GENERATIONS_VERSION = 3;
+
+    private static final int LAST_RUN_VERSION = 4;
 
     public static StoredState decode(byte[] encoded) {
-        if (encoded.length == 0 || encoded[0] != FORMAT_VERSION) {
-            return new StoredState(HardState.decode(encoded), null);
+        if (encoded.length == 0 || (encoded[0] != GENERATIONS_VERSION && encoded[0] != LAST_RUN_VERSION)) {
+            return new StoredState(HardState.decode(encoded), null, VerifiedRun.UNKNOWN);
         }
         ByteReader reader = new ByteReader(encoded, 1, encoded.length - 1);
-        StoredState state = new StoredState(HardState.decode(reader.readSizedBytes()), GenerationState.read(reader));
+        StoredState state = new StoredState(
+                HardState.decode(reader.readSizedBytes()),
+                GenerationState.read(reader),
+                encoded[0] == LAST_RUN_VERSION ? VerifiedRun.read(reader) : VerifiedRun.UNKNOWN);
         reader.requireEnd();
         return state;
     }
@@ -27,8 +33,12 @@ public record StoredState(HardState hardState, @Nullable GenerationState generat
         if (generations == null) {
             return hardState.encode();
         }
-        ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION).writeSizedBytes(hardState.encode());
-        generations.write(writer);
+        boolean hasLastRun = !lastRun.equals(VerifiedRun.UNKNOWN);
+        ByteWriter writer = new ByteWriter().writeByte(hasLastRun ? LAST_RUN_VERSION : GENERATIONS_VERSION);
+        generations.write(writer.writeSizedBytes(hardState.encode()));
+        if (hasLastRun) {
+            lastRun.write(writer);
+        }
         return writer.toByteArray();
     }
 }

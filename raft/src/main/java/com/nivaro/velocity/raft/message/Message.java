@@ -256,6 +256,9 @@ public sealed interface Message {
         /** The sender is unverified, and a voter may yet show that its disk is an old copy. */
         public static final int UNCOMPARED = 32;
 
+        /** The sender is unverified, and its disk may be a snapshot that no other voter than the requester can expose. */
+        public static final int UNCONFIRMED = 64;
+
         static VerifyResponse read(long epoch, ByteReader reader) {
             return new VerifyResponse(
                     epoch,

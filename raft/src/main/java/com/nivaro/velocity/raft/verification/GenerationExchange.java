@@ -64,6 +64,11 @@ public final class GenerationExchange {
         return getState().peerGenerations().containsKey(peerId);
     }
 
+    /** Returns whether {@code peerId} has stored this replica's latest generation on its present connection. */
+    boolean isLatestStoredBy(int peerId) {
+        return getState().history().getLatest().equals(echoesByPeer.get(peerId));
+    }
+
     public boolean isConfirmed() {
         return !confirmingPeerIds.isEmpty();
     }
@@ -160,7 +165,7 @@ public final class GenerationExchange {
 
     private void sendRequest(int peerId) {
         GenerationState state = getState();
-        boolean isNeeded = !context.isVerified || !state.history().getLatest().equals(echoesByPeer.get(peerId));
+        boolean isNeeded = !context.isVerified || !isLatestStoredBy(peerId);
         if (isNeeded && context.host.isWritable(peerId)) {
             context.sendWhenDurable(peerId, new GenerationRequest(context.nonce, context.isVerified, state));
         }
@@ -169,8 +174,7 @@ public final class GenerationExchange {
     private boolean isGenerationDue() {
         return context.activeNanos >= nextGenerationNanos
                 && context.log.getDurableIndex() != generationLogIndex
-                && context.getConfiguration().getVoterIds().stream()
-                        .anyMatch(nodeId -> getState().history().getLatest().equals(echoesByPeer.get(nodeId)));
+                && context.getConfiguration().getVoterIds().stream().anyMatch(this::isLatestStoredBy);
     }
 
     /** Stores what is new in a peer's state, and returns whether it holds a generation that this disk lacks. */

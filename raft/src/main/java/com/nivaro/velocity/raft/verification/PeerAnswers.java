@@ -15,11 +15,15 @@ import java.util.function.IntPredicate;
 final class PeerAnswers {
     private static final int ELECTION_TIMEOUTS_PER_ANSWER = 5;
 
+    /** The flags of an answer whose disk must be the only one in doubt. */
+    private static final int DOUBT_FLAGS = VerifyResponse.SUSPECT | VerifyResponse.UNCONFIRMED;
+
     /** {@code answer} counts for the proof. The other components are from the peer's latest response. */
     private record Peer(VerifyResponse answer, LogPosition latestPosition, boolean isVerified, long responseNanos) {}
 
     private final ReplicaContext context;
     private final GenerationExchange generations;
+    private final DiskConfirmation confirmation;
     private final Map<Integer, Peer> peers = new TreeMap<>();
     private final long timeoutNanos;
     private long startNanos;
@@ -30,8 +34,9 @@ final class PeerAnswers {
     /** The lowest epoch of an answer that counts; 0 before {@link #startFence}. */
     private long fenceEpoch;
 
-    PeerAnswers(ReplicaContext context, GenerationExchange generations) {
+    PeerAnswers(ReplicaContext context, GenerationExchange generations, DiskConfirmation confirmation) {
         this.context = context;
+        this.confirmation = confirmation;
         this.generations = generations;
         timeoutNanos = ELECTION_TIMEOUTS_PER_ANSWER * context.options.electionTimeoutNanos();
     }
@@ -51,7 +56,7 @@ final class PeerAnswers {
         completedVersion = Math.max(completedVersion, response.completedVersion());
         Peer peer = peers.get(peerId);
         VerifyResponse kept = peer == null ? response : peer.answer();
-        boolean isBetter = (kept.hasFlag(VerifyResponse.SUSPECT) && !response.hasFlag(VerifyResponse.SUSPECT))
+        boolean isBetter = (kept.flags() & ~response.flags() & DOUBT_FLAGS) != 0
                 || kept.required().isAfter(response.required());
         boolean isReplaced = !isEvidence(kept) || kept.epoch() < fenceEpoch || (isEvidence(response) && isBetter);
         peers.put(
@@ -183,6 +188,19 @@ final class PeerAnswers {
                         .count()
                 + (generations.isSuspect() ? 1 : 0);
         return suspectCount > 1 || !answers.stream().allMatch(this::isEvidence);
+    }
+
+    /**
+     * Returns the voters whose disks may be old together with this one. Unless both are known copies, the
+     * operator's confirmation of the other disk ends that.
+     */
+    List<Integer> listUnconfirmedPeerIds() {
+        return peers.entrySet().stream()
+                .filter(entry -> context.getConfiguration().getMask(entry.getKey()) != 0
+                        && entry.getValue().answer().hasFlag(DOUBT_FLAGS)
+                        && (generations.isSuspect() || confirmation.isUnconfirmed(entry.getKey())))
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     boolean hasVoterWithFlag(int flag) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * own answer counts only once it has them all. A learner needs only the answer and the log of a confirmed owner, and a
  * replica that stopped in {@link Suspension} only the answer of its peer. A replica whose marker says that it was verified
  * needs only one peer that confirms it in the {@link GenerationExchange}. At most one disk of a proof may be a known
- * copy. See {@code journal/design/disk-verification.md} and {@code journal/design/membership.md}.
+ * copy or need a {@link DiskConfirmation}. See {@code journal/design/disk-verification.md} and {@code journal/design/membership.md}.
  */
 public final class Verification {
     /** {@link #restartProof} leads from every state to {@link #COLLECTING_ANSWERS}. */
@@ -37,6 +37,7 @@ public final class Verification {
     private final ReplicaContext context;
     private final RaftLog log;
     private final GenerationExchange generations;
+    private final DiskConfirmation confirmation;
     private final PeerAnswers answers;
     private final LossAcceptance acceptance;
     private final VoterReplacement replacement;
@@ -51,14 +52,15 @@ public final class Verification {
 
     private long retransmitNanos;
 
-    public Verification(ReplicaContext context, GenerationExchange generations) {
+    public Verification(ReplicaContext context, GenerationExchange generations, DiskConfirmation confirmation) {
+        this.confirmation = confirmation;
         this.context = context;
         this.generations = generations;
         log = context.log;
-        answers = new PeerAnswers(context, generations);
+        answers = new PeerAnswers(context, generations, confirmation);
         acceptance = new LossAcceptance(context, answers);
         replacement = new VoterReplacement(context, answers);
-        problems = new VerificationProblems(context, answers, acceptance, replacement);
+        problems = new VerificationProblems(context, generations, answers, acceptance, replacement);
         state = context.isMarkerUnconfirmed ? State.CONFIRMING_MARKER : State.COLLECTING_ANSWERS;
     }
 
@@ -102,8 +104,8 @@ public final class Verification {
         answers.addResponse(peerId, response);
     }
 
-    /** Returns this replica's answer to a peer's {@code nonce}, with {@code flags} and those of its own state. */
-    public VerifyResponse createResponse(long nonce, int flags) {
+    /** Returns this replica's answer to the {@code nonce} of {@code peerId}, with {@code flags} and those of its own state. */
+    public VerifyResponse createResponse(int peerId, long nonce, int flags) {
         int stateFlags = context.isVerified ? VerifyResponse.VERIFIED : 0;
         LogPosition required = log.getLastPosition();
         if (context.getHardState().isLost()) {
@@ -116,6 +118,7 @@ public final class Verification {
             required = hasBound ? answers.computeRequiredPosition(required) : required;
         } else if (!context.isVerified) {
             stateFlags = (generations.isSuspect() ? VerifyResponse.SUSPECT : 0)
+                    | (confirmation.isUnconfirmed(peerId) ? VerifyResponse.UNCONFIRMED : 0)
                     | (generations.hasComparedWithAllVoters() ? 0 : VerifyResponse.UNCOMPARED);
         }
         Membership membership = context.getMembership();
@@ -181,7 +184,9 @@ public final class Verification {
     /** Returns whether {@code response} confirms the certificate or the marker of a {@link Suspension}. */
     private boolean isSufficientAlone(int peerId, VerifyResponse response) {
         // The original of a copy still has its suspended marker, and only the certifying peer would know of this run.
-        boolean isCertified = response.hasFlag(VerifyResponse.CERTIFIED) && !generations.isSuspect();
+        boolean isCertified = response.hasFlag(VerifyResponse.CERTIFIED)
+                && !generations.isSuspect()
+                && !confirmation.isOnOtherMachine();
         // A peer that has lost its disk cannot confirm the marker, and is rebuilt only once the third replica has.
         boolean isMarkerConfirmed = peerId == context.suspensionPeerId
                 && (generations.isConfirmedBy(peerId)
@@ -199,7 +204,9 @@ public final class Verification {
                 replacement.poll(getHighestEpoch());
             }
         } else if (context.getOwnMask() != 0 && durable.index() >= log.configurations.getLatestIndex()) {
-            boolean hasAllEntries = answers.haveAllVotersAnswered() && !answers.mayLackEntries(durable);
+            boolean hasAllEntries = answers.haveAllVotersAnswered()
+                    && !answers.mayLackEntries(durable)
+                    && answers.listUnconfirmedPeerIds().isEmpty();
             // The best log can be that of a node which this replica's old log does not list yet.
             if (hasAllEntries || (acceptance.hasEnoughAnswers() && !answers.hasEntriesToCopy(durable))) {
                 completeVoterProof(hasAllEntries);

@@ -16,7 +16,11 @@ import java.util.stream.Stream;
  * is left to copy, and a late answer of a peer without such a log does not change it.
  */
 record VerificationProblems(
-        ReplicaContext context, PeerAnswers answers, LossAcceptance acceptance, VoterReplacement replacement) {
+        ReplicaContext context,
+        GenerationExchange generations,
+        PeerAnswers answers,
+        LossAcceptance acceptance,
+        VoterReplacement replacement) {
 
     /** {@code copySourceId} is that of {@link Verification#findCopySource}. */
     String describeProblem(int copySourceId) {
@@ -67,7 +71,21 @@ record VerificationProblems(
                             + "run %s to continue from the best remaining log")
                     .formatted(formatCommand(List.of()));
         }
-        return "verifying that this disk is current";
+        List<Integer> unconfirmedIds = answers.listUnconfirmedPeerIds();
+        return unconfirmedIds.isEmpty() || acceptance.isActive() || isComparing
+                ? "verifying that this disk is current"
+                : describeUnconfirmedDisks(unconfirmedIds.getFirst());
+    }
+
+    private String describeUnconfirmedDisks(int peerId) {
+        return ("nodes %1$s and %2$s have both rebooted after the third replica had been silent, or on other machines, and cannot"
+                        + " prove that their disks are not snapshots; if the disk of node %3$s was not restored from one, run"
+                        + " `velocity node confirm-disks %3$s`; if both disks were, run %4$s")
+                .formatted(
+                        context.nodeId,
+                        peerId,
+                        generations.isSuspect() ? peerId : context.nodeId,
+                        formatCommand(List.of()));
     }
 
     private boolean isAwaited(int peerId, boolean mayLackEntries) {
@@ -81,7 +99,7 @@ record VerificationProblems(
                     || (acceptance.mustAnswer(peerId)
                             && !(isVoter ? answers.hasAnsweredFence(peerId) : answers.hasAnswered(peerId)));
         }
-        if (!mayLackEntries) {
+        if (!mayLackEntries && answers.listUnconfirmedPeerIds().isEmpty()) {
             return isVoter && !answers.hasAnsweredFence(peerId);
         }
         return hasBetterLog

@@ -12,6 +12,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Responses;
+import com.nivaro.velocity.raft.RaftReplica;
 import com.nivaro.velocity.server.metadata.ClusterView;
 import java.util.Objects;
 import java.util.Set;
@@ -63,13 +64,18 @@ final class MetadataRequests {
                 registerSource(session, requestId, deadlineNanos, MetadataCommand.RegisterSource.readBody(body));
             case ACCEPT_DATA_LOSS -> {
                 Set<Integer> givenUpNodeIds = LossCommand.readGivenUpNodeIds(body);
-                pendingCount++;
-                metadata.runWithRaft(raft -> raft.acceptDataLoss(givenUpNodeIds));
-                metadata.runWithService(service ->
-                        sendResponse(session, response -> Responses.writeAnswer(response, requestId, writer -> {})));
+                runReplicaCommand(session, requestId, raft -> raft.acceptDataLoss(givenUpNodeIds));
             }
+            case CONFIRM_DISKS -> runReplicaCommand(session, requestId, RaftReplica::confirmDisk);
             default -> throw new MalformedDataException("the metadata group does not serve " + type);
         }
+    }
+
+    private void runReplicaCommand(ClientSession session, long requestId, Consumer<RaftReplica> command) {
+        pendingCount++;
+        metadata.runWithRaft(command);
+        metadata.runWithService(
+                service -> sendResponse(session, response -> Responses.writeAnswer(response, requestId, writer -> {})));
     }
 
     /** The shard runs its tasks in order, so it announces a newer schema before this answer. */

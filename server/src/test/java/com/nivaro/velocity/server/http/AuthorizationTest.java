@@ -88,7 +88,7 @@ class AuthorizationTest {
                 .filteredOn(route -> RouteAccess.getAccess(route) == Access.PUBLIC)
                 .containsExactly(Route.STATUS_PAGE, Route.HEALTH, Route.READINESS);
         assertThat(EnumSet.allOf(FrameType.class)).noneMatch(type -> type.getAccess() == Access.PUBLIC);
-        assertThat(List.of(FrameType.CHECKPOINT, FrameType.ACCEPT_DATA_LOSS))
+        assertThat(List.of(FrameType.CHECKPOINT, FrameType.ACCEPT_DATA_LOSS, FrameType.CONFIRM_DISKS))
                 .allMatch(type -> type.getAccess() == Access.ADMINISTER_CLUSTER);
     }
 

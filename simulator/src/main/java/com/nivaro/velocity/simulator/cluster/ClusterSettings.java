@@ -62,6 +62,18 @@ public record ClusterSettings(
                 true);
     }
 
+    public ClusterSettings withVoterSilenceNanos(long silenceNanos) {
+        return new ClusterSettings(
+                partitionCount,
+                maxShardCount,
+                retainedEntryCount,
+                raftOptions.withVoterSilenceNanos(silenceNanos),
+                engineOptions,
+                initialNodeCount,
+                nodeCount,
+                hasRealStore);
+    }
+
     /** Picks limits that are often tiny, so that a short run reaches storage reads, flow control and transfers. */
     public static ClusterSettings createRandom(SplittableRandom random) {
         RaftOptions raftOptions =

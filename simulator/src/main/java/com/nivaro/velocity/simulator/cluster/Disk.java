@@ -5,6 +5,7 @@ import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.raft.FoundingReplicas;
+import com.nivaro.velocity.raft.log.MachineIdentity;
 import com.nivaro.velocity.raft.log.RecoveredLog;
 import com.nivaro.velocity.raft.quorum.Configuration;
 import com.nivaro.velocity.simulator.filesystem.SimulatedFileSystem;
@@ -47,6 +48,8 @@ public final class Disk {
     private long lookupEndNanos;
     private long stallEndNanos;
     private long crashCount;
+    private long machineCount = 1;
+    private long machineNumber = 1;
     private boolean isSyncing;
 
     Disk(SimulatedCluster cluster, SimulatedNode node, SplittableRandom random) {
@@ -93,6 +96,10 @@ public final class Disk {
         return listHeldPartitions().stream().anyMatch(partition -> awaitsRepair[partition]);
     }
 
+    public boolean isAwaitingRepair(int partition) {
+        return awaitsRepair[partition];
+    }
+
     /** Returns whether a replica here may need an answer from every voter. */
     public boolean isAwaitingVerification() {
         return isAwaitingRepair()
@@ -129,8 +136,11 @@ public final class Disk {
         boolean[] leftVerified = markedVerified.clone();
         int[] leftPeerIds = suspensionPeerIds.clone();
         long leftMarkerSequence = markerSequence;
+        long leftMachineNumber = machineNumber;
+        machineNumber = ++machineCount;
         dropMarker();
         return () -> {
+            machineNumber = leftMachineNumber;
             replaceFiles(left.sequence(), left.layout(), left.files());
             System.arraycopy(leftVerified, 0, markedVerified, 0, leftVerified.length);
             System.arraycopy(leftPeerIds, 0, suspensionPeerIds, 0, leftPeerIds.length);
@@ -208,7 +218,9 @@ public final class Disk {
     }
 
     RecoveredLog recoverLog(int partition) {
-        return getFiles(partition).recoverLog(markedVerified[partition], suspensionPeerIds[partition]);
+        return getFiles(partition)
+                .recoverLog(markedVerified[partition], suspensionPeerIds[partition])
+                .withMachine(new MachineIdentity(machineNumber, 0));
     }
 
     /** Queues a log write, whose {@code effect} on the files happens when it becomes durable. */

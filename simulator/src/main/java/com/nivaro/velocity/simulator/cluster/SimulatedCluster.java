@@ -253,7 +253,7 @@ public final class SimulatedCluster implements AutoCloseable {
         nodes.forEach(SimulatedNode::stopProcess);
     }
 
-    ClusterSettings getSettings() {
+    public ClusterSettings getSettings() {
         return settings;
     }
 

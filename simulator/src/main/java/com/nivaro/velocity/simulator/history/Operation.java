@@ -112,6 +112,14 @@ public sealed interface Operation {
     }
 
     /** The operator command for the partition of {@code key}. */
+    record ConfirmDisks(String key) implements Operation {
+        @Override
+        public String getRoutingKey() {
+            return key;
+        }
+    }
+
+    /** The operator command for the partition of {@code key}. */
     record AcceptDataLoss(String key, Set<Integer> givenUpNodeIds) implements Operation {
         public AcceptDataLoss(String key) {
             this(key, Set.of());

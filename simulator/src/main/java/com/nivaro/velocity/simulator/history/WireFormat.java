@@ -26,6 +26,7 @@ import com.nivaro.velocity.simulator.history.Operation.AcceptDataLoss;
 import com.nivaro.velocity.simulator.history.Operation.Append;
 import com.nivaro.velocity.simulator.history.Operation.Bind;
 import com.nivaro.velocity.simulator.history.Operation.Bounds;
+import com.nivaro.velocity.simulator.history.Operation.ConfirmDisks;
 import com.nivaro.velocity.simulator.history.Operation.ExcludingAppend;
 import com.nivaro.velocity.simulator.history.Operation.ExpiringAppend;
 import com.nivaro.velocity.simulator.history.Operation.FenceDecisions;
@@ -99,6 +100,7 @@ public final class WireFormat {
             case ReadFeed _ -> FrameType.READ_OUTCOME_FEED;
             case FenceDecisions _ -> FrameType.FENCE_DECISIONS;
             case AcceptDataLoss _ -> FrameType.ACCEPT_DATA_LOSS;
+            case ConfirmDisks _ -> FrameType.CONFIRM_DISKS;
         };
         ByteWriter writer = new ByteWriter();
         int prefixOffset = RequestHeader.beginRequest(writer, type, requestId, partition, timeoutMillis);
@@ -130,7 +132,7 @@ public final class WireFormat {
                         .writeVarLong(Limits.MAX_OUTCOME_FEED_COUNT)
                         .writeByte(RequestFlags.FEED_REPORTS_EXPIRY);
             case AcceptDataLoss command -> LossCommand.writeGivenUpNodeIds(writer, command.givenUpNodeIds());
-            case FenceDecisions _ -> {}
+            case ConfirmDisks _, FenceDecisions _ -> {}
         }
         writer.endLengthPrefix(prefixOffset);
         return writer.toByteArray();
@@ -171,7 +173,7 @@ public final class WireFormat {
                 yield new FeedPage(
                         outcomes, FeedHistory.read(reader, Timeline.CURRENT_CLUSTER, new long[outcomes.size() + 1]));
             }
-            case AcceptDataLoss _, FenceDecisions _ -> new Done();
+            case AcceptDataLoss _, ConfirmDisks _, FenceDecisions _ -> new Done();
         };
         reader.requireEnd();
         return response;

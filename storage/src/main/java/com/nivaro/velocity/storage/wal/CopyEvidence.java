@@ -1,6 +1,7 @@
 package com.nivaro.velocity.storage.wal;
 
 import com.nivaro.velocity.raft.log.FileIdentity;
+import com.nivaro.velocity.raft.log.MachineIdentity;
 import com.nivaro.velocity.raft.log.RecoveredLog;
 import com.nivaro.velocity.raft.log.RecoveredLog.Condition;
 import java.io.IOException;
@@ -12,12 +13,12 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * What the file system shows about whether a log is a copy. A block-level snapshot leaves no such evidence.
+ * What the file system shows about whether a log is a copy. A block-level snapshot shows only in {@code machine}.
  *
  * @param isLastSegmentCopied whether the newest segment was created after its last write, as by a copy that keeps the
  *     modification time. It exposes a restore into the original directory
  */
-record CopyEvidence(FileIdentity directoryIdentity, boolean isLastSegmentCopied) {
+record CopyEvidence(FileIdentity directoryIdentity, MachineIdentity machine, boolean isLastSegmentCopied) {
     static CopyEvidence inspectFiles(Path directory, List<Segment> usedSegments) throws IOException {
         BasicFileAttributes attributes = Files.readAttributes(directory, BasicFileAttributes.class);
         // The JDK reports the modification time if the file system has no creation time.
@@ -26,6 +27,7 @@ record CopyEvidence(FileIdentity directoryIdentity, boolean isLastSegmentCopied)
                 : attributes.creationTime().to(TimeUnit.NANOSECONDS);
         return new CopyEvidence(
                 new FileIdentity((long) Files.getAttribute(directory, "unix:ino"), creationNanos),
+                MachineFiles.LINUX.readIdentity(),
                 !usedSegments.isEmpty() && isCopied(usedSegments.getLast().path()));
     }
 
@@ -36,7 +38,8 @@ record CopyEvidence(FileIdentity directoryIdentity, boolean isLastSegmentCopied)
                 isLastSegmentCopied && log.condition() == Condition.UNVERIFIED ? Condition.COPIED : log.condition(),
                 log.suspensionPeerId(),
                 directoryIdentity,
-                log.detachedEnd());
+                log.detachedEnd(),
+                machine);
     }
 
     private static boolean isCopied(Path file) throws IOException {
