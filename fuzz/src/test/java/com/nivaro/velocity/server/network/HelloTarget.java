@@ -11,7 +11,7 @@ import com.nivaro.velocity.protocol.frame.FrameBuffer;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.server.config.NodeConfig;
-import com.nivaro.velocity.server.creation.FoundingStep;
+import com.nivaro.velocity.server.creation.BootstrapStep;
 import com.nivaro.velocity.server.network.peer.NodeHello;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -39,7 +39,7 @@ public final class HelloTarget implements FuzzTarget {
                 sender.createFrame(
                                 new Hello(Hello.Role.FOUNDING, 0),
                                 1,
-                                new FoundingStep(FoundingStep.Kind.COMMIT, 7)::write)
+                                new BootstrapStep(BootstrapStep.Kind.COMMIT, 7)::write)
                         .toByteArray(),
                 NodeHello.createAcceptance().toByteArray());
     }
@@ -68,7 +68,7 @@ public final class HelloTarget implements FuzzTarget {
             assertThat(hello.shardIndex()).isNotNegative();
             assertThat(receiver.verifySender(hello.role(), frame)).isIn(2, 3);
             if (hello.role() == Hello.Role.FOUNDING) {
-                assertThat(FoundingStep.read(frame).kind()).isNotNull();
+                assertThat(BootstrapStep.read(frame).kind()).isNotNull();
             }
         } else {
             NodeHello.requireAcceptance(new ByteReader(bytes));

@@ -4,7 +4,7 @@ import com.nivaro.velocity.client.Futures;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.VelocityException;
-import com.nivaro.velocity.server.creation.FoundingStep.Kind;
+import com.nivaro.velocity.server.creation.BootstrapStep.Kind;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -20,15 +20,15 @@ import java.util.function.ToLongBiFunction;
  *
  * @param stepSender runs a step on a node, and returns its incarnation
  */
-record ClusterCreation(List<NodeAddress> nodes, ToLongBiFunction<NodeAddress, FoundingStep> stepSender) {
+record ClusterCreation(List<NodeAddress> nodes, ToLongBiFunction<NodeAddress, BootstrapStep> stepSender) {
     /** Returns false if the cluster exists. Throws {@link VelocityException} unless every node answers. */
     boolean createCluster(FounderClocks clocks) {
         Map<NodeAddress, CompletableFuture<Long>> incarnations =
-                NodeCalls.callNodes(nodes, node -> stepSender.applyAsLong(node, new FoundingStep(Kind.INSPECT, 0)));
+                NodeCalls.callNodes(nodes, node -> stepSender.applyAsLong(node, new BootstrapStep(Kind.INSPECT, 0)));
         if (!areAllEmpty(incarnations)) {
             return false;
         }
-        clocks.requireAgreement(nodes, node -> stepSender.applyAsLong(node, new FoundingStep(Kind.READ_CLOCK, 0)));
+        clocks.requireAgreement(nodes, node -> stepSender.applyAsLong(node, new BootstrapStep(Kind.READ_CLOCK, 0)));
         NodeAddress firstNode = Collections.min(nodes, Comparator.comparingInt(NodeAddress::id));
         return sendStep(Kind.PREPARE, nodes, incarnations) && sendStep(Kind.COMMIT, List.of(firstNode), incarnations);
     }
@@ -39,7 +39,7 @@ record ClusterCreation(List<NodeAddress> nodes, ToLongBiFunction<NodeAddress, Fo
                 recipients,
                 node -> stepSender.applyAsLong(
                         node,
-                        new FoundingStep(
+                        new BootstrapStep(
                                 kind,
                                 Objects.requireNonNull(incarnations.get(node)).resultNow()))));
     }

@@ -9,7 +9,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.frame.ClientHello;
 import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.server.config.NodeConfig;
-import com.nivaro.velocity.server.creation.FoundingStep.RestoreAnswer;
+import com.nivaro.velocity.server.creation.BootstrapStep.RestoreAnswer;
 import com.nivaro.velocity.server.metadata.MetadataSnapshot;
 import com.nivaro.velocity.server.network.ConnectionRouter;
 import com.nivaro.velocity.server.network.IncomingConnection;
@@ -163,7 +163,7 @@ public final class EmptyNode implements ConnectionRouter {
                     connection.sendRefusal(IncomingConnection.createClusterExistsError());
                 } else {
                     connection.authenticateNode(hello, rest);
-                    FoundingStep step = FoundingStep.read(rest);
+                    BootstrapStep step = BootstrapStep.read(rest);
                     if (step.belongsToRestore()) {
                         connection.sendAnswer(runRestoreStep(step)::write);
                     } else {
@@ -207,7 +207,7 @@ public final class EmptyNode implements ConnectionRouter {
     }
 
     /** Runs a restore's {@code step} on {@code node}, which may be this one. */
-    public RestoreReply sendRestoreStep(NodeAddress node, FoundingStep step) {
+    public RestoreReply sendRestoreStep(NodeAddress node, BootstrapStep step) {
         try {
             RestoreReply reply =
                     node.id() == config.nodeId() ? runRestoreStep(step) : calls.sendRestoreStep(node, step);
@@ -222,19 +222,19 @@ public final class EmptyNode implements ConnectionRouter {
     }
 
     /** Runs {@code step} on {@code node}, which may be this one, and returns its answer. */
-    public long sendStep(NodeAddress node, FoundingStep step) {
+    public long sendStep(NodeAddress node, BootstrapStep step) {
         return node.id() == config.nodeId() ? runStep(step) : calls.sendStep(node, step);
     }
 
-    private synchronized long runStep(FoundingStep step) {
-        if (step.kind() == FoundingStep.Kind.READ_CLOCK) {
+    private synchronized long runStep(BootstrapStep step) {
+        if (step.kind() == BootstrapStep.Kind.READ_CLOCK) {
             return config.environment().wallClock().millis();
         }
         runCreationStep(step);
         return incarnation;
     }
 
-    private synchronized RestoreReply runRestoreStep(FoundingStep step) {
+    private synchronized RestoreReply runRestoreStep(BootstrapStep step) {
         if (snapshot != null || hasLostMap()) {
             return RestoreReply.REFUSED;
         }
@@ -250,7 +250,7 @@ public final class EmptyNode implements ConnectionRouter {
         return disk.hasMarker() && !(isRestored && disk.hasClearedMarker());
     }
 
-    private void runCreationStep(FoundingStep step) {
+    private void runCreationStep(BootstrapStep step) {
         if (knowsCluster) {
             throw IncomingConnection.createClusterExistsError();
         }
@@ -270,7 +270,7 @@ public final class EmptyNode implements ConnectionRouter {
                                     config.nodeId(),
                                     config.schema().getDefects().getFirst()));
         }
-        if (step.kind() != FoundingStep.Kind.INSPECT && step.incarnation() != incarnation) {
+        if (step.kind() != BootstrapStep.Kind.INSPECT && step.incarnation() != incarnation) {
             throw new VelocityException(ErrorCode.NO_QUORUM, "node %s has restarted".formatted(config.nodeId()));
         }
         try {

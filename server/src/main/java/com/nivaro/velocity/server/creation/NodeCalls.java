@@ -53,12 +53,12 @@ public record NodeCalls(NodeHello hello, @Nullable NodeTls tls) {
     }
 
     /** Returns the incarnation of {@code node}, which is empty. */
-    public long sendStep(NodeAddress node, FoundingStep step) {
+    public long sendStep(NodeAddress node, BootstrapStep step) {
         ByteWriter frame = hello.createFrame(new Hello(Hello.Role.FOUNDING, 0), node.id(), step::write);
         return sendRequest(node, frame, STEP_TIMEOUT_MILLIS, ByteReader::readLong);
     }
 
-    RestoreReply sendRestoreStep(NodeAddress node, FoundingStep step) {
+    RestoreReply sendRestoreStep(NodeAddress node, BootstrapStep step) {
         return sendRequest(
                 node, hello.createRestoreFrame(node.id(), step::write), STEP_TIMEOUT_MILLIS, RestoreReply::read);
     }

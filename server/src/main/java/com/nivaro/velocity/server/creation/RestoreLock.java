@@ -5,8 +5,8 @@ import static com.nivaro.velocity.protocol.NodeAddress.NO_NODE;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import com.nivaro.velocity.server.creation.FoundingStep.Kind;
-import com.nivaro.velocity.server.creation.FoundingStep.RestoreAnswer;
+import com.nivaro.velocity.server.creation.BootstrapStep.Kind;
+import com.nivaro.velocity.server.creation.BootstrapStep.RestoreAnswer;
 import com.nivaro.velocity.storage.wal.MarkerFile;
 import java.security.SecureRandom;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +49,7 @@ final class RestoreLock {
     }
 
     /** Returns a reply with {@code answer}, or a refusal if another ballot has superseded that of {@code step}. */
-    RestoreReply runStep(FoundingStep step, RestoreAnswer answer) {
+    RestoreReply runStep(BootstrapStep step, RestoreAnswer answer) {
         long ballot = step.incarnation();
         IdProposal proposal = step.proposal();
         if (step.kind() == Kind.PROMISE && ballot > promisedBallot) {

@@ -2,7 +2,7 @@ package com.nivaro.velocity.server.creation;
 
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import com.nivaro.velocity.server.creation.FoundingStep.RestoreAnswer;
+import com.nivaro.velocity.server.creation.BootstrapStep.RestoreAnswer;
 import org.jspecify.annotations.Nullable;
 
 /**

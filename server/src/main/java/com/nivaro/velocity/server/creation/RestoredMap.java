@@ -4,8 +4,8 @@ import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.server.config.NodeConfig;
-import com.nivaro.velocity.server.creation.FoundingStep.Kind;
-import com.nivaro.velocity.server.creation.FoundingStep.RestoreAnswer;
+import com.nivaro.velocity.server.creation.BootstrapStep.Kind;
+import com.nivaro.velocity.server.creation.BootstrapStep.RestoreAnswer;
 import com.nivaro.velocity.server.metadata.MetadataSnapshot;
 import com.nivaro.velocity.server.storage.MetadataFile;
 import com.nivaro.velocity.storage.file.Directories;
@@ -66,14 +66,14 @@ public final class RestoredMap {
      *
      * @param stepSender runs a step on any node, also on this one
      */
-    public @Nullable MetadataState findWinningProposal(BiFunction<NodeAddress, FoundingStep, RestoreReply> stepSender)
+    public @Nullable MetadataState findWinningProposal(BiFunction<NodeAddress, BootstrapStep, RestoreReply> stepSender)
             throws IOException {
         MetadataSnapshot snapshot = file.readSnapshot();
         if (snapshot == null) {
             return null;
         }
         Map<NodeAddress, RestoreReply> states =
-                sendStep(new FoundingStep(Kind.QUERY, 0), config.layout().getNodes(), stepSender);
+                sendStep(new BootstrapStep(Kind.QUERY, 0), config.layout().getNodes(), stepSender);
         if (!isEligible(getAnswers(states))) {
             return null;
         }
@@ -84,14 +84,14 @@ public final class RestoredMap {
                         .orElseThrow(),
                 config.nodeId());
         Map<NodeAddress, RestoreReply> promises =
-                sendStep(new FoundingStep(Kind.PROMISE, ballot), states.keySet(), stepSender);
+                sendStep(new BootstrapStep(Kind.PROMISE, ballot), states.keySet(), stepSender);
         IdProposal proposal = canFoundIncarnation(getAnswers(promises)) ? chooseProposal(ballot, promises) : null;
         if (proposal == null) {
             return null;
         }
         // No node is locked, and so verified, before a quorum has its token.
-        for (FoundingStep step :
-                List.of(new FoundingStep(Kind.ACCEPT, ballot, proposal), new FoundingStep(Kind.LOCK, ballot))) {
+        for (BootstrapStep step :
+                List.of(new BootstrapStep(Kind.ACCEPT, ballot, proposal), new BootstrapStep(Kind.LOCK, ballot))) {
             Map<NodeAddress, RestoreAnswer> grants = getAnswers(sendStep(step, promises.keySet(), stepSender));
             grants.values().removeIf(answer -> answer == RestoreAnswer.REFUSED);
             if (!canFoundIncarnation(grants)) {
@@ -183,9 +183,9 @@ public final class RestoredMap {
 
     /** Returns the replies of the {@code recipients} that can be reached. */
     private static Map<NodeAddress, RestoreReply> sendStep(
-            FoundingStep step,
+            BootstrapStep step,
             Collection<NodeAddress> recipients,
-            BiFunction<NodeAddress, FoundingStep, RestoreReply> stepSender) {
+            BiFunction<NodeAddress, BootstrapStep, RestoreReply> stepSender) {
         Map<NodeAddress, RestoreReply> replies = new HashMap<>();
         NodeCalls.callNodes(List.copyOf(recipients), node -> stepSender.apply(node, step))
                 .forEach((node, reply) -> {

@@ -11,8 +11,8 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.config.NodeConfig;
-import com.nivaro.velocity.server.creation.FoundingStep.Kind;
-import com.nivaro.velocity.server.creation.FoundingStep.RestoreAnswer;
+import com.nivaro.velocity.server.creation.BootstrapStep.Kind;
+import com.nivaro.velocity.server.creation.BootstrapStep.RestoreAnswer;
 import com.nivaro.velocity.server.metadata.MetadataSnapshot;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -140,7 +140,7 @@ final class RestoredMapTest {
     }
 
     private synchronized RestoreReply runStep(
-            int senderId, NodeAddress node, FoundingStep step, Set<Integer> lockedIds) {
+            int senderId, NodeAddress node, BootstrapStep step, Set<Integer> lockedIds) {
         boolean isQuery = step.kind() == Kind.QUERY;
         requireDelivery(isQuery || lockedIds.contains(node.id()));
         return locks.get(node.id())

@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  *     in a restore, the ballot
  * @param proposal that of {@code ACCEPT}, and otherwise null
  */
-public record FoundingStep(
+public record BootstrapStep(
         Kind kind, long incarnation, @Nullable IdProposal proposal) {
-    public FoundingStep(Kind kind, long incarnation) {
+    public BootstrapStep(Kind kind, long incarnation) {
         this(kind, incarnation, null);
     }
 
@@ -70,11 +70,11 @@ public record FoundingStep(
         return kind == Kind.QUERY || kind == Kind.PROMISE || kind == Kind.ACCEPT || kind == Kind.LOCK;
     }
 
-    public static FoundingStep read(ByteReader reader) {
+    public static BootstrapStep read(ByteReader reader) {
         int code = reader.readByte();
         for (Kind kind : Kind.values()) {
             if (kind.code == code) {
-                return new FoundingStep(
+                return new BootstrapStep(
                         kind, reader.readLong(), kind == Kind.ACCEPT ? IdProposal.readOptional(reader) : null);
             }
         }
