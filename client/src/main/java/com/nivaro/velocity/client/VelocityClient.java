@@ -274,9 +274,9 @@ public final class VelocityClient implements AutoCloseable {
     }
 
     /**
-     * Stores {@code value} for a connector's source {@code name} unless that has one, and returns the stored one. Before
-     * the second feature level, it stores nothing and returns {@code value}. Fails with {@code NOT_FOUND} if the source
-     * has none and the cluster has no space for it, or may have lost an earlier one and {@code isForced} is false.
+     * Stores {@code value} for a connector's source {@code name} unless that has one, and returns the stored one. Fails
+     * with {@code NOT_FOUND} if the source has none and the cluster has no space for it, or may have lost an earlier one
+     * and {@code isForced} is false.
      */
     public CompletableFuture<String> registerSourceAsync(String stream, String name, String value, boolean isForced) {
         return calls.startCall(

@@ -34,7 +34,6 @@ public final class MetadataCalls {
                                 : failure));
     }
 
-    /** Uses an existing frame type, which a node of 0.2.0 refuses like one at the first level, without disconnecting. */
     public static CompletableFuture<String> registerSource(
             Call call, String stream, String name, String value, boolean isForced, boolean isReplacement) {
         ByteWriter body = new ByteWriter();
@@ -42,15 +41,10 @@ public final class MetadataCalls {
         new MetadataCommand.RegisterSource(new SourceRegistration(streamId, name, value), isForced, isReplacement)
                 .writeBody(body);
         return call.submitWrite(
-                        FrameType.MARK_HISTORY,
-                        METADATA_PARTITION,
-                        body,
-                        (answer, partition, nodeId) ->
-                                SourceRegistration.read(answer).value())
-                .exceptionallyCompose(failure ->
-                        failure instanceof VelocityException refusal && refusal.getCode() == ErrorCode.INVALID_INPUT
-                                ? CompletableFuture.completedFuture(value)
-                                : CompletableFuture.failedFuture(failure));
+                FrameType.MARK_HISTORY,
+                METADATA_PARTITION,
+                body,
+                (answer, partition, nodeId) -> SourceRegistration.read(answer).value());
     }
 
     /**

@@ -114,7 +114,7 @@ public final class EvaluationRules {
         return window.getCutoff(logTime);
     }
 
-    /** Writes nothing before the activation, so that release 0.2.0 can read the checkpoint. */
+    /** Writes nothing before the activation. */
     public void writeCheckpoint(ByteWriter metadata) {
         if (isActive) {
             metadata.writeVarLong(activationOffset);
