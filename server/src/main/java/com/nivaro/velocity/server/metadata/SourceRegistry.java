@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.metadata;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.SchemaAcceptance;
 import com.nivaro.velocity.protocol.SourceRegistration;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -28,9 +29,9 @@ final class SourceRegistry {
         }
         // The limits exclude the added registration, so that a source that was refused once is never taken for new.
         // They also refuse a replacement, which could free space.
-        if (countBytes(stored.stream()) >= MAX_TOTAL_BYTES
-                || countBytes(stored.stream().filter(each -> each.streamId() == added.streamId()))
-                        >= MAX_STREAM_BYTES) {
+        boolean isFull = countBytes(stored.stream()) >= MAX_TOTAL_BYTES
+                || countBytes(stored.stream().filter(each -> each.streamId() == added.streamId())) >= MAX_STREAM_BYTES;
+        if (isFull && !SchemaAcceptance.isAcceptance(added)) {
             throw new VelocityException(
                     ErrorCode.NOT_FOUND,
                     "the cluster's registrations have reached the limit of %s bytes for a stream or %s in total"

@@ -5,6 +5,7 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.LossCommand;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.SchemaAcceptance;
 import com.nivaro.velocity.protocol.SourceRegistration;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -105,6 +106,12 @@ final class MetadataRequests {
     private void registerSource(
             ClientSession session, long requestId, long deadlineNanos, MetadataCommand.RegisterSource command) {
         SourceRegistration requested = command.registration();
+        if (SchemaAcceptance.isAcceptance(requested)) {
+            // Only an admin's command stores one.
+            SourceRegistration acceptance = SchemaAcceptance.getAcceptance(view.getState());
+            Responses.writeAnswer(session.beginResponse(), requestId, acceptance::write);
+            return;
+        }
         SourceRegistration stored = requested.findMatch(view.getState().registrations());
         if (stored != null && !command.isReplacement()) {
             Responses.writeAnswer(session.beginResponse(), requestId, stored::write);
