@@ -53,6 +53,7 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 | | Pacing background I/O | [Background I/O](design/background-io.md) |
 | | The time of a start | [Restart](design/restart.md) |
 | Interfaces | The Java client and the HTTP gateway | [Client](design/client.md) |
+| | One definition and one codec per request | [Request definitions](design/request-definitions.md) |
 | | What an error code promises | [Error promises](design/error-promises.md) |
 | | File import | [Ingest](design/ingest.md) |
 | | Reading outside text | [Input rules](design/input-rules.md) |
