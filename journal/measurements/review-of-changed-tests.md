@@ -164,7 +164,7 @@ Another model read every edit of the tests from `59223e47` to `7118d226`, includ
 |---|---|---|
 | `RestoredStartTest` | The hang timeout of the seventh review | **Weaker, repaired**: a delay of up to 50 s outside the wait would have passed. The old limit was not wrong: the start takes 10.5 s with twice as many runnable threads as CPUs. It is 15 s again, and the case in `RestoredMapTest` stays |
 | `IncarnationTest` | Repeated `acceptDataLoss` after any failure | **Weaker, repaired**: it repeats only the new refusal for a missing link |
-| `UncommittedSuffixTest` | The check for skipped outcomes passes now, and the one for repeated outcomes became an expected failure | **Weaker, intended**: the same steps and assertion show [the cost of that fix](../bugs/data-loss/uncommitted-suffix-after-data-loss.md#what-remains). The token's check still passes |
+| `UncommittedSuffixTest` | The check for skipped outcomes passes now, and the one for repeated outcomes became an expected failure | **Weaker, intended**: the same steps and assertion show [the cost of that fix](../bugs/data-loss/uncommitted-suffix-after-data-loss.md#what-remained-at-level-2). The token's check still passes |
 | `HttpProtocolTest` | The expected failure has other steps, and its old ones are a control | The old test was wrong: it required the refusal of a timely write. The new one sends the write during the stall, and has the same assertion |
 | `OverlappingBackupsTest`, `CutOffSurvivorTest`, `SlowSurvivorTest` | No longer expected to fail | Same steps; the same or more assertions |
 | `ReachableSurvivorTest` | Sends the command without the client's check | As strict: it still tests the node's own check, and requires each answer |
