@@ -36,6 +36,7 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 | | Batching of socket writes | [Write pacing](design/write-pacing.md) |
 | | Answering from the client's zone | [Local answers](design/local-answers.md) |
 | | Applying an event | [Apply path](design/apply-path.md) |
+| | The definition of log commands | [Command handlers](design/command-handlers.md) |
 | | Cold nodes | [Warm-up](design/warm-up.md) |
 | State | The window store | [Windows](design/windows.md) |
 | | Aggregate functions and long windows | [Aggregates](design/aggregates.md) |
@@ -47,6 +48,7 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 | | Pending versions and backfills | [Pending schemas](design/pending-schemas.md) |
 | Storage | The log | [Write-ahead log](design/write-ahead-log.md) |
 | | Checkpoints | [Checkpoints](design/checkpoints.md) |
+| | The migration from 0.1.0, and native code in the jars | [Native libraries](design/native-libraries.md) |
 | | The store of records | [History store](design/history-store.md) |
 | | Its row format | [History segments](design/history-segments.md) |
 | | Its index and filters | [History index](design/history-index.md) |
