@@ -14,7 +14,7 @@ final class FaultOptions {
             paramLabel = "KIND[=DURATION]",
             split = ",",
             description =
-                    "Repeat these faults during the measurement, such as kill,pause=30ms; docs/reference/cli.md lists them.")
+                    "Repeat these faults during the measurement, such as kill,pause=30ms; docs/internals/benchmarks.md lists them.")
     private List<String> names = new ArrayList<>();
 
     @Option(

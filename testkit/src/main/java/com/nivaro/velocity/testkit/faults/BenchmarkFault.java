@@ -14,7 +14,7 @@ import java.util.Locale;
 import java.util.SplittableRandom;
 
 /**
- * One row of a {@link FaultBenchmark}. {@code docs/reference/cli.md} describes the kinds and their durations.
+ * One row of a {@link FaultBenchmark}. {@code docs/internals/benchmarks.md} describes the kinds and their durations.
  *
  * @param name as it was given: {@code KIND} or {@code KIND=DURATION}
  */

@@ -13,7 +13,7 @@ import java.util.SplittableRandom;
 
 /**
  * Measures the bytes at rest per event of one partition for several bounds of its dictionaries, on the same peak traffic.
- * The command is in {@code docs/operate/capacity.md}.
+ * The command is in {@code docs/internals/benchmarks.md}.
  *
  * <p>Arguments: an empty directory, the cluster's partition count, the number of checkpoints of 250,000 events, and each bound in MiB.
  */
