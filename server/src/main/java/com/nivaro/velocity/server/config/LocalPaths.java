@@ -5,8 +5,11 @@ import java.util.regex.Pattern;
 
 /** Parses the paths of arguments and settings. */
 public final class LocalPaths {
-    /** Matches {@code s3://bucket}, the {@code s3:/bucket} that remains after normalization, and {@code host:/directory}. */
-    private static final Pattern REMOTE_PREFIX = Pattern.compile("[^/]+:/");
+    /**
+     * Matches {@code s3://bucket}, the {@code s3:/bucket} that remains after normalization, and {@code [user@]host:directory}, but not
+     * a name with a time, such as {@code backup-03:00}.
+     */
+    private static final Pattern REMOTE_PREFIX = Pattern.compile("[^/]+:(?![0-9])|[^/]+@[^/]+:");
 
     private LocalPaths() {}
 
@@ -14,7 +17,7 @@ public final class LocalPaths {
     public static Path parsePath(String text) {
         if (REMOTE_PREFIX.matcher(text).lookingAt()) {
             // The message omits the value, because a URL can contain a password.
-            throw new IllegalArgumentException("the value is a URL or a remote location, but a local path is expected");
+            throw new IllegalArgumentException("the value is a URL or a remote location, but a local path is expected; start a local name that has a colon with ./");
         }
         return Path.of(text);
     }
