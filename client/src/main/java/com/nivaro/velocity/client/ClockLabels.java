@@ -1,6 +1,7 @@
 package com.nivaro.velocity.client;
 
 import com.nivaro.velocity.protocol.ClockDifferences;
+import com.nivaro.velocity.protocol.VelocityException;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -24,6 +25,11 @@ public final class ClockLabels {
     /** Returns whether {@code event} names a decision, which a caller with a clock difference must not have made. */
     public static boolean isGuarded(Event event) {
         return event.getGuard() != null;
+    }
+
+    /** Returns what {@link ClockDifferences#inferDifference} makes of a refusal of {@code event}. */
+    public static long inferDifference(VelocityException refusal, Event event, long callerMillis) {
+        return event.hasTime() ? ClockDifferences.inferDifference(refusal, event.getTimeMillis(), callerMillis) : 0;
     }
 
     private static AppendResult labelAppend(AppendResult result, long differenceMillis) {

@@ -42,12 +42,16 @@ record FakeRequest(
     }
 
     void refuse(ErrorCode code, int ownerNodeId, long epoch) {
+        refuse(code, "scripted refusal", ownerNodeId, epoch);
+    }
+
+    void refuse(ErrorCode code, String message, int ownerNodeId, long epoch) {
         FakeNode.sendFrame(
                 socket,
                 FrameType.RESPONSE,
                 writer -> writer.writeVarLong(id)
                         .writeByte(code.getWireCode())
-                        .writeString("scripted refusal")
+                        .writeString(message)
                         .writeVarLong(ownerNodeId)
                         .writeVarLong(epoch));
     }

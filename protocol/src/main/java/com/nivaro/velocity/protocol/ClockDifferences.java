@@ -11,6 +11,8 @@ public final class ClockDifferences {
     /** Starts the message of every refusal that compares an event's time with cluster time. */
     private static final String TIME_REFUSAL_PREFIX = "time must be ";
 
+    private static final String FUTURE_REFUSAL_PREFIX = TIME_REFUSAL_PREFIX + "at most ";
+
     private ClockDifferences() {}
 
     public static String describeDifference(long differenceMillis) {
@@ -23,15 +25,30 @@ public final class ClockDifferences {
         return new VelocityException(ErrorCode.NO_QUORUM, "the caller's " + describeDifference(differenceMillis));
     }
 
+    public static boolean isTimeRefusal(VelocityException refusal) {
+        return refusal.getCode() == ErrorCode.INVALID_INPUT
+                && String.valueOf(refusal.getMessage()).startsWith(TIME_REFUSAL_PREFIX);
+    }
+
     /** Makes a refusal of an event's time retryable, because that time may be right. Returns any other one unchanged. */
     public static VelocityException translateRefusal(VelocityException refusal, long differenceMillis) {
-        return differenceMillis != 0
-                        && refusal.getCode() == ErrorCode.INVALID_INPUT
-                        && String.valueOf(refusal.getMessage()).startsWith(TIME_REFUSAL_PREFIX)
+        return differenceMillis != 0 && isTimeRefusal(refusal)
                 ? new VelocityException(
                         ErrorCode.NO_QUORUM,
                         "%s, but the caller's %s".formatted(refusal.getMessage(), describeDifference(differenceMillis)))
                 : refusal;
+    }
+
+    /**
+     * Returns the difference that {@code refusal} shows by itself, or 0. It shows one if it takes {@code eventMillis} for too far
+     * ahead although that is about {@code callerMillis} or earlier. This needs no node's comparison, and so no tolerance.
+     */
+    public static long inferDifference(VelocityException refusal, long eventMillis, long callerMillis) {
+        long differenceMillis = callerMillis - (eventMillis - Limits.MAX_FUTURE_MILLIS);
+        return String.valueOf(refusal.getMessage()).startsWith(FUTURE_REFUSAL_PREFIX)
+                        && differenceMillis > Limits.MAX_FUTURE_MILLIS / 2
+                ? differenceMillis
+                : 0;
     }
 
     /** Returns the bound that a replica must meet by its own clock, so that the answer meets {@code maxStalenessMillis} by the caller's. */

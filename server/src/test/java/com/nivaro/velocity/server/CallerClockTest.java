@@ -153,6 +153,27 @@ final class CallerClockTest {
     }
 
     @Test
+    void ignoresTheTimeOfARequestThatNeedsNoCredential() throws Exception {
+        createCluster("", Duration.ZERO, Duration.ZERO, Duration.ZERO);
+        cluster.startAllNodes();
+
+        try (VelocityClient client =
+                        createBuilder().timeout(Duration.ofSeconds(30)).connect();
+                HttpClient http = HttpClient.newHttpClient()) {
+            // After a default read through the gateway, node 1 knows cluster time.
+            sendRequest("/keys/card/c?timeout_ms=30000", "", System.currentTimeMillis());
+            for (String path : List.of("/healthz", "/readyz", "/")) {
+                http.send(
+                        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + cluster.getHttpPort(1) + path))
+                                .header("Velocity-Time", "1000000000000")
+                                .build(),
+                        HttpResponse.BodyHandlers.discarding());
+            }
+            assertThat(client.getStatus().problems()).noneMatch(problem -> problem.contains("caller"));
+        }
+    }
+
+    @Test
     void acceptsADifferenceWithinTheConfiguredTolerance() throws Exception {
         Duration offset = Duration.ofSeconds(20);
         createCluster("clock_tolerance: 1m\n", offset, offset, offset);
@@ -164,6 +185,24 @@ final class CallerClockTest {
                     STREAM, createEvent("e1", System.currentTimeMillis()).withDecision("limit"));
             assertThat(answer.aggregates().getIncompleteNames()).isEmpty();
         }
+    }
+
+    @Test
+    void refusesCurrentEventsOnlyForNowWhileClocksAreSlowWithinTheTolerance() throws Exception {
+        Duration offset = Duration.ofMinutes(-2);
+        createCluster("clock_tolerance: 5m\n", offset, offset, offset);
+        cluster.startAllNodes();
+
+        try (VelocityClient client = createBuilder().connect()) {
+            assertRetryable(() -> client.append(STREAM, createEvent("e1", System.currentTimeMillis())), "ahead of");
+        }
+        long now = System.currentTimeMillis();
+        assertThat(sendRequest("/events", formatEvent("h1", now, ""), now).toString())
+                .contains("no_quorum", "caller's clock");
+        assertThat(sendRequest("/events?timeout_ms=30000", formatEvent("h2", now + 60_000, ""), now)
+                        .get("code")
+                        .asString())
+                .isEqualTo("invalid_input");
     }
 
     @Test

@@ -34,6 +34,10 @@ import java.util.concurrent.TimeoutException;
 public record ClusterInitializer(ClientOptions options) {
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
+
+    /** A node takes the delay of a request for a difference of the clocks, so a refusal that took longer is repeated once. */
+    private static final Duration MAX_REFUSAL_DELAY = Duration.ofSeconds(1);
+
     private static final int CONNECT_TIMEOUT_MILLIS = 1000;
     private static final int MAX_ANSWER_BYTES = 64 << 10;
 
@@ -42,16 +46,21 @@ public record ClusterInitializer(ClientOptions options) {
         long deadlineNanos = MonotonicClock.nanoTime() + options.timeout().toNanos();
         EventLoopGroup loop = NettyTransport.createEventLoopGroup(1, options.threadFactory(), MonotonicClock::nanoTime);
         try {
+            boolean hasRepeatedRefusal = false;
             for (int attempt = 0; ; attempt++) {
+                long startNanos = MonotonicClock.nanoTime();
                 InetSocketAddress server =
                         options.servers().get(attempt % options.servers().size());
                 try {
                     return sendRequest(loop, server, attempt / options.servers().size());
                 } catch (VelocityException failure) {
-                    if (!failure.isRetryable()) {
+                    if (!hasRepeatedRefusal
+                            && failure.getCode() == ErrorCode.INVALID_INPUT
+                            && MonotonicClock.nanoTime() - startNanos > MAX_REFUSAL_DELAY.toNanos()) {
+                        hasRepeatedRefusal = true;
+                    } else if (!failure.isRetryable()) {
                         throw failure;
-                    }
-                    if (MonotonicClock.nanoTime() - deadlineNanos >= 0) {
+                    } else if (MonotonicClock.nanoTime() - deadlineNanos >= 0) {
                         throw new VelocityException(
                                 ErrorCode.OUTCOME_UNKNOWN,
                                 "the initialization needs every configured node, and can be repeated safely: "

@@ -316,6 +316,9 @@ public final class Connection {
         } else if (type == FrameType.CLOCK) {
             nodeClock.addSample(frame.readLong(), arrivalNanos);
             clockDifferenceMillis = ClockFrames.readMillis(frame);
+            if (clockDifferenceMillis != 0) {
+                listener.onClockDifference(clockDifferenceMillis);
+            }
         } else if (ready && type == FrameType.OWNER_CHANGED) {
             listener.updateOwner(PartitionOwner.read(frame));
         } else if (ready && type == FrameType.LAYOUT_CHANGED) {

@@ -24,6 +24,9 @@ public interface ConnectionListener {
 
     void onResponse(Connection connection, ByteReader response);
 
+    /** A node has reported that this machine's wall clock differs from cluster time by {@code differenceMillis}, which is not 0. */
+    void onClockDifference(long differenceMillis);
+
     void updateOwner(PartitionOwner owner);
 
     void receiveLayout(ByteReader frame);

@@ -39,7 +39,7 @@ public final class Handshake {
     }
 
     /** Returns the time to send to a node, or {@link ClockFrames#NO_MILLIS}. */
-    long readWallMillis() {
+    public long readWallMillis() {
         return sendsTime ? System.currentTimeMillis() : ClockFrames.NO_MILLIS;
     }
 

@@ -264,6 +264,11 @@ public final class ConnectionPool implements ConnectionListener {
     }
 
     @Override
+    public void onClockDifference(long differenceMillis) {
+        dispatcher.onClockDifference(differenceMillis);
+    }
+
+    @Override
     public void onUnresponsive(Connection connection) {
         dispatcher.onUnresponsive(connection);
     }

@@ -3,7 +3,6 @@ package com.nivaro.velocity.client.internal.routing;
 import com.nivaro.velocity.client.internal.connection.Backoff;
 import com.nivaro.velocity.client.internal.connection.Connection;
 import com.nivaro.velocity.client.metrics.CallObserver;
-import com.nivaro.velocity.protocol.ClockDifferences;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MonotonicClock;
@@ -43,6 +42,7 @@ public final class Dispatcher {
     private final RollbackDetector rollbackDetector;
     private final InFlightLimit inFlight;
     private final AnswerLabeler labeler;
+    private final TimeRefusals timeRefusals;
     private final @Nullable CallObserver observer;
     private final RequestTable table = new RequestTable(MonotonicClock.nanoTime());
     private final AttemptBudget hedgeBudget = new AttemptBudget(1_000);
@@ -55,6 +55,7 @@ public final class Dispatcher {
         this.inFlight = inFlight;
         observer = options.observer();
         labeler = options.labeler();
+        timeRefusals = new TimeRefusals(options.handshake());
         pool = new ConnectionPool(this, eventLoop, options);
         confirmer = new SchemaConfirmer(this, eventLoop);
         rollbackDetector = new RollbackDetector(this, eventLoop);
@@ -137,8 +138,8 @@ public final class Dispatcher {
             completeRequest(request, index, response);
             return;
         }
-        VelocityException refusal = ClockDifferences.translateRefusal(
-                Responses.readRefusal(status, response), connection.getClockDifferenceMillis());
+        VelocityException refusal = timeRefusals.translateRefusal(
+                request, Responses.readRefusal(status, response), connection.getClockDifferenceMillis());
         if (refusal.getCode().dependsOnSchema() && pool.hasOlderSchema(connection)) {
             refusal = new VelocityException(
                     ErrorCode.POSITION_NOT_REACHED, "the node has an older schema: " + refusal.getMessage());
@@ -158,6 +159,10 @@ public final class Dispatcher {
         if (refusal.getCode() == ErrorCode.WRONG_SHARD && pool.isSettledReplica(request.partition, connection)) {
             connection.reconnect("the shard does not hold the partition");
         }
+    }
+
+    void onClockDifference(long differenceMillis) {
+        timeRefusals.recordDifference(differenceMillis);
     }
 
     void onDisconnected(Connection connection) {
