@@ -17,7 +17,8 @@ public final class LocalPaths {
     public static Path parsePath(String text) {
         if (REMOTE_PREFIX.matcher(text).lookingAt()) {
             // The message omits the value, because a URL can contain a password.
-            throw new IllegalArgumentException("the value is a URL or a remote location, but a local path is expected; start a local name that has a colon with ./");
+            throw new IllegalArgumentException(
+                    "the value is a URL or a remote location, but a local path is expected; start a local name that has a colon with ./");
         }
         return Path.of(text);
     }

@@ -88,7 +88,9 @@ final class ApiHandler {
             target.requireKnownParameters(route.getParameterNames());
             long startNanos = MonotonicClock.nanoTime();
             // A difference is a problem in the status, which a request without a credential must not cause.
-            ClockCheck clock = RouteAccess.getAccess(route) == Access.PUBLIC ? ClockCheck.UNCHECKED : ClockCheck.readHeader(request.headers(), target, headNanos, callerClocks);
+            ClockCheck clock = RouteAccess.getAccess(route) == Access.PUBLIC
+                    ? ClockCheck.UNCHECKED
+                    : ClockCheck.readHeader(request.headers(), target, headNanos, callerClocks);
             CompletableFuture<?> call = route.isWrite()
                             && !target.getValues("min_position").isEmpty()
                     ? checkMinPositions(target, caller)
@@ -202,12 +204,15 @@ final class ApiHandler {
         }
         if (includesKeys) {
             AppendOptions eventOptions = append.addOptions(options);
-            return clock.labelAppend(append.event(), charge.chargePartialAnswers(
-                    uncountedBytes,
-                    eventOptions.include().size(),
-                    admission -> router.appendEvent(stream, append.event(), eventOptions, admission)));
+            return clock.labelAppend(
+                    append.event(),
+                    charge.chargePartialAnswers(
+                            uncountedBytes,
+                            eventOptions.include().size(),
+                            admission -> router.appendEvent(stream, append.event(), eventOptions, admission)));
         }
-        return clock.labelAppend(append.event(), client.appendAsync(stream, append.event(), append.addOptions(options)));
+        return clock.labelAppend(
+                append.event(), client.appendAsync(stream, append.event(), append.addOptions(options)));
     }
 
     private CompletableFuture<?> appendBatch(

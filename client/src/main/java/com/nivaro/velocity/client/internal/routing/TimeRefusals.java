@@ -53,6 +53,7 @@ final class TimeRefusals {
         } else if (request.type != FrameType.APPEND) {
             return 0;
         }
-        return ClockDifferences.inferDifference(refusal, new AppendBody().read(body).getTime(), callerMillis);
+        return ClockDifferences.inferDifference(
+                refusal, new AppendBody().read(body).getTime(), callerMillis);
     }
 }
