@@ -6,6 +6,7 @@ import com.nivaro.velocity.protocol.LostOffsets;
 import com.nivaro.velocity.protocol.OpaqueText;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.Timeline;
+import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.Hashes;
@@ -26,6 +27,13 @@ public final class Lineage {
     record Partition(long offset, List<Timeline> timelines, LostOffsets lostOffsets) {
         boolean hasOffset(long earlierOffset) {
             return earlierOffset <= offset && !lostOffsets.contains(earlierOffset);
+        }
+
+        /** Two replicas that have restarted may have returned from snapshots, which no node can tell. */
+        boolean hasRestartedSince(long earlierOffset) {
+            return lostOffsets.ranges().stream()
+                    .anyMatch(gap -> gap.keptOffset() >= earlierOffset
+                            && Timelines.isRestartGap(gap.keptOffset(), gap.nextOffset()));
         }
 
         UUID findTimelineId(long earlierOffset) {
@@ -68,9 +76,16 @@ public final class Lineage {
                 && mark.timelinesHash == hashTimelines(mark.offsets);
     }
 
-    /** Returns whether any write before or after {@code earlierMark} may be lost, or the mark is of another cluster. */
+    /**
+     * Returns whether any write before or after {@code earlierMark} may be lost, or the mark is of another cluster. That
+     * includes every restart of two replicas of a partition since the mark.
+     */
     public boolean hasForkedSince(String earlierMark) {
-        return !contains(earlierMark) || Mark.parse(earlierMark).timelinesHash != hashTimelines(listOffsets());
+        Mark mark = Mark.parse(earlierMark);
+        return !contains(earlierMark)
+                || mark.timelinesHash != hashTimelines(listOffsets())
+                || IntStream.range(0, partitions.size())
+                        .anyMatch(index -> partitions.get(index).hasRestartedSince(mark.offsets.get(index)));
     }
 
     /** Returns whether the cluster has ever been restored or has accepted data loss. */

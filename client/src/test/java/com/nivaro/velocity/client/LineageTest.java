@@ -91,6 +91,20 @@ final class LineageTest {
     }
 
     @Test
+    void reportsAForkForARestartAfterAMarkButNotForAnElection() {
+        List<Timeline> timelines = List.of(new Timeline(new UUID(1, 2), 0));
+        LongFunction<String> markAt =
+                offset -> new Lineage(List.of(new Lineage.Partition(offset, timelines, LostOffsets.NONE))).getMark();
+        LostOffsets gaps = new LostOffsets(List.of(
+                new LostOffsets.Range(5, 1L << 31), new LostOffsets.Range((1L << 31) + 5, (1L << 31) + (1L << 20))));
+        Lineage lineage = new Lineage(List.of(new Lineage.Partition(1L << 32, timelines, gaps)));
+
+        assertThat(lineage.hasForkedSince(markAt.apply(4))).isTrue();
+        assertThat(lineage.hasForkedSince(markAt.apply(5))).isTrue();
+        assertThat(lineage.hasForkedSince(markAt.apply(1L << 31))).isFalse();
+    }
+
+    @Test
     void refusesTheCursorOfAnUnrelatedCluster() {
         UUID clusterId = new UUID(3, 4);
         OutcomeCursor cursor = OutcomeCursor.parse(

@@ -208,7 +208,8 @@ final class ConsumerPositions {
     void rewindAfterDataLoss(Map<TopicPartition, OffsetAndMetadata> rewindOffsets) {
         converter.removePartitions(rewindOffsets.keySet());
         seekPartitions(
-                "the cluster was restored from a backup, has accepted data loss or is another cluster", rewindOffsets);
+                "the cluster was restored from a backup, has accepted data loss or is another cluster, or two of its zones have restarted",
+                rewindOffsets);
     }
 
     /** Returns the group's start in {@code topic}, or null after it has scheduled a retry or found a gap. */
