@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The start of every read request, which says how current the state must be: its maximum staleness and its minimum positions. */
 public record ReadBounds(long maxStalenessNanos, int[] partitions, long[] offsets) {
-    /** Bounds the memory of a waiting read. A partition has more than one position only after accepted data loss. */
+    /** Bounds the memory of a waiting read. A partition has more than one position only if a lower one may be lost. */
     private static final int MAX_MEAN_POSITIONS_PER_PARTITION = 16;
 
     public static ReadBounds read(ByteReader body, int partitionCount) {
@@ -20,7 +20,7 @@ public record ReadBounds(long maxStalenessNanos, int[] partitions, long[] offset
         if (positionCount > MAX_MEAN_POSITIONS_PER_PARTITION * partitionCount) {
             throw createCountError(positionCount, partitionCount);
         }
-        int earlierTimelineCount = 0;
+        int lowerOffsetCount = 0;
         int[] partitions = new int[positionCount];
         long[] offsets = new long[partitions.length];
         for (int index = 0; index < partitions.length; index++) {
@@ -32,13 +32,11 @@ public record ReadBounds(long maxStalenessNanos, int[] partitions, long[] offset
                         "min_position names partition=%s and offset=%s, which cannot exist in this cluster"
                                 .formatted(partitions[index], offsets[index]));
             }
-            if (index > 0
-                    && partitions[index - 1] == partitions[index]
-                    && Timelines.isInEarlierTimeline(offsets[index], offsets[index - 1])) {
-                earlierTimelineCount++;
+            if (index > 0 && partitions[index - 1] == partitions[index] && offsets[index] < offsets[index - 1]) {
+                lowerOffsetCount++;
             }
         }
-        if (positionCount - earlierTimelineCount > partitionCount) {
+        if (positionCount - lowerOffsetCount > partitionCount) {
             throw createCountError(positionCount, partitionCount);
         }
         if (maxStalenessMillis < 0) {
@@ -74,33 +72,54 @@ public record ReadBounds(long maxStalenessNanos, int[] partitions, long[] offset
      * @param minOffsets of the partitions from {@code firstPartition} on; 0 for one without a minimum
      */
     public static boolean write(ByteWriter body, long maxStalenessMillis, int firstPartition, long[] minOffsets) {
-        return write(body, maxStalenessMillis, firstPartition, minOffsets, null);
+        return write(body, maxStalenessMillis, firstPartition, minOffsets, null, false);
     }
 
-    /** Also writes the offsets that {@code token} has in timelines before {@code minOffsets}, which may have been lost. */
+    /**
+     * Also writes the offsets of {@code token}. An offset does not imply those of earlier timelines, which may be lost.
+     *
+     * @param keepsBothOffsets whether the lower of two offsets in one timeline is written too, because a rollback of two
+     *     disks may have lost it; a node of release 0.3.0 can refuse that
+     */
     public static boolean write(
-            ByteWriter body, long maxStalenessMillis, int firstPartition, long[] minOffsets, @Nullable Token token) {
-        int positionCount = 0;
-        for (int index = 0; index < minOffsets.length; index++) {
-            for (long offset = minOffsets[index];
-                    offset > 0;
-                    offset = getEarlierOffset(token, firstPartition + index, offset)) {
-                positionCount++;
-            }
-        }
+            ByteWriter body,
+            long maxStalenessMillis,
+            int firstPartition,
+            long[] minOffsets,
+            @Nullable Token token,
+            boolean keepsBothOffsets) {
+        int positionCount = writePositions(null, firstPartition, minOffsets, token, keepsBothOffsets);
         body.writeVarLong(maxStalenessMillis).writeVarLong(positionCount);
-        for (int index = 0; index < minOffsets.length; index++) {
-            for (long offset = minOffsets[index];
-                    offset > 0;
-                    offset = getEarlierOffset(token, firstPartition + index, offset)) {
-                body.writeVarLong(firstPartition + index).writeVarLong(offset);
-            }
-        }
+        writePositions(body, firstPartition, minOffsets, token, keepsBothOffsets);
         return positionCount > 0;
     }
 
-    private static long getEarlierOffset(@Nullable Token token, int partition, long offset) {
-        return token == null ? 0 : token.getEarlierTimelineOffset(partition, offset);
+    /** Returns their number, and only counts them if {@code body} is null. The offsets of a partition descend. */
+    private static int writePositions(
+            @Nullable ByteWriter body,
+            int firstPartition,
+            long[] minOffsets,
+            @Nullable Token token,
+            boolean keepsBothOffsets) {
+        int positionCount = 0;
+        for (int index = 0; index < minOffsets.length; index++) {
+            int partition = firstPartition + index;
+            long tokenOffset = token == null ? 0 : token.getOffset(partition);
+            long lowerOffset = keepsBothOffsets ? Math.min(minOffsets[index], tokenOffset) : 0;
+            long offset = Math.max(minOffsets[index], tokenOffset);
+            while (offset > 0) {
+                positionCount++;
+                if (body != null) {
+                    body.writeVarLong(partition).writeVarLong(offset);
+                }
+                if (lowerOffset > 0 && lowerOffset < offset && !Timelines.isInEarlierTimeline(lowerOffset, offset)) {
+                    offset = lowerOffset;
+                } else {
+                    offset = token == null ? 0 : token.getEarlierTimelineOffset(partition, offset);
+                }
+            }
+        }
+        return positionCount;
     }
 
     private static VelocityException createCountError(int positionCount, int partitionCount) {

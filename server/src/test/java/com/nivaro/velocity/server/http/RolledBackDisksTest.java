@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.client.DecisionRequest;
 import com.nivaro.velocity.client.Event;
+import com.nivaro.velocity.client.Lineage;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -16,6 +17,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,18 +37,16 @@ class RolledBackDisksTest {
     Path directory;
 
     private InProcessCluster cluster;
+    private Token keptToken;
+    private String keptMark;
 
     @BeforeEach
     void takeSnapshots() throws IOException {
         cluster = new InProcessCluster(directory, "");
         cluster.startAllNodes();
         try (VelocityClient client = cluster.connectClient()) {
-            client.append(
-                    STREAM,
-                    Event.withId("charge")
-                            .with("card", "c1")
-                            .with("merchant", "m1")
-                            .with("amount", 100));
+            keptToken = client.append(STREAM, createCharge("charge", "c1")).getToken();
+            keptMark = client.markHistory().getMark();
         }
         cluster.stopNode(3);
         MAJORITY.forEach(cluster::stopNode);
@@ -62,11 +63,7 @@ class RolledBackDisksTest {
 
     @Test
     void stopsTheDecisionsOfAClientWhoseRefundIsLostUntilAnOperatorAcceptsThat() throws IOException {
-        try (VelocityClient client = VelocityClient.builder()
-                .servers("127.0.0.1:" + cluster.getPort(1))
-                .timeout(Duration.ofSeconds(60))
-                .readYourWrites(true)
-                .connect()) {
+        try (VelocityClient client = connectReadingOwnWrites()) {
             assertThat(client.decide(STREAM, createRefund("r1")).approved()).isTrue();
             rollDisksBack();
 
@@ -104,6 +101,57 @@ class RolledBackDisksTest {
         }
         sendRefund("r2", "?min_position=" + lostToken).requireProblem(400, "invalid_token", "was given up");
         sendRefund("r2", "").requireOk();
+    }
+
+    @Test
+    void refusesALostTokenBesideTheLaterWritesOfItsReader() throws IOException {
+        Token lostToken;
+        try (VelocityClient client = cluster.connectClient()) {
+            lostToken = client.append(STREAM, createCharge("lost", "c1")).getToken();
+        }
+        rollDisksBack();
+        // The lost history may have skipped further. The report of its offset makes the partition pass it.
+        sendRefund("r1", "?min_position=" + lostToken).requireProblem(400, "invalid_token", "is lost");
+
+        try (VelocityClient client = connectReadingOwnWrites()) {
+            // A read of the merchant then names every partition.
+            IntStream.range(0, 100).forEach(index -> client.append(STREAM, createCharge("later", "c" + index)));
+
+            Map.of("card", "c1", "merchant", "m1").forEach((keyName, key) -> {
+                assertThatThrownBy(() -> client.read(STREAM, keyName, key, STALE.withMinPosition(lostToken)))
+                        .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_TOKEN);
+                assertThat(client.read(STREAM, keyName, key, STALE.withMinPosition(keptToken))
+                                .stale())
+                        .isTrue();
+            });
+        }
+    }
+
+    @Test
+    void reportsAForkSinceAMarkThatWasKept() throws IOException {
+        try (VelocityClient client = cluster.connectClient()) {
+            client.append(STREAM, createCharge("lost", "c1"));
+        }
+        rollDisksBack();
+
+        try (VelocityClient client = cluster.connectClient()) {
+            Lineage lineage = client.markHistory();
+            assertThat(lineage.contains(keptMark)).isTrue();
+            assertThat(lineage.hasForkedSince(keptMark)).isTrue();
+            assertThat(client.markHistory().hasForkedSince(lineage.getMark())).isFalse();
+        }
+    }
+
+    private VelocityClient connectReadingOwnWrites() {
+        return VelocityClient.builder()
+                .servers("127.0.0.1:" + cluster.getPort(1))
+                .timeout(Duration.ofSeconds(60))
+                .readYourWrites(true)
+                .connect();
+    }
+
+    private static Event createCharge(String id, String card) {
+        return Event.withId(id).with("card", card).with("merchant", "m1").with("amount", 100);
     }
 
     private RawHttpConnection.Response sendRefund(String idempotencyKey, String query) throws IOException {

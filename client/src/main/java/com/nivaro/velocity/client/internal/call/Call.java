@@ -231,11 +231,12 @@ public record Call(
         }
         int firstPartition = secondaryKey ? 0 : partition;
         long[] offsets = new long[secondaryKey ? cluster.getLayout().getPartitionCount() : 1];
+        WrittenOffsets writtenOffsets = cluster.getWrittenOffsets();
         for (int index = 0; index < offsets.length; index++) {
             // Any other read reflects the client's acknowledged writes anyway.
-            long writtenOffset = mayOmitWrites ? cluster.getWrittenOffsets().getReadBound(firstPartition + index) : 0;
-            offsets[index] = Math.max(writtenOffset, token == null ? 0 : token.getOffset(firstPartition + index));
+            offsets[index] = mayOmitWrites ? writtenOffsets.getReadBound(firstPartition + index) : 0;
         }
-        return ReadBounds.write(body, options.maxStalenessMillis(), firstPartition, offsets, token);
+        return ReadBounds.write(
+                body, options.maxStalenessMillis(), firstPartition, offsets, token, writtenOffsets.canCheckPositions());
     }
 }
