@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 JOB_TIMEOUT_SECONDS = 3600
+TERMINATED_EXIT_STATUS = 128 + signal.SIGTERM
 
 # The zone lab names its namespaces in /run/netns, so each job gets its own directory too. Some tests need a local
 # address outside the loopback range; this one is reserved for documentation.
@@ -91,8 +92,10 @@ class JobPool:
                 if time.monotonic() - start_time > JOB_TIMEOUT_SECONDS:
                     log.write(f"the job exceeded its timeout of {JOB_TIMEOUT_SECONDS} s\n")
                     break
+            # A terminated process can exit with status 0.
+            exit_status = TERMINATED_EXIT_STATUS if process.returncode is None else process.returncode
             terminate_process_group(process)
-        return JobResult(job, process.returncode, time.monotonic() - start_time)
+        return JobResult(job, exit_status, time.monotonic() - start_time)
 
 
 def terminate_process_group(process: subprocess.Popen[bytes]) -> None:

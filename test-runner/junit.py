@@ -1,11 +1,11 @@
 """Divides test classes into jobs for JUnit's console launcher, and reads the reports of these jobs."""
 
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from xml.etree import ElementTree
 
-from jobs import Job
+from jobs import Job, JobResult
 from modules import Module, read_junit_parameters
 
 DURATIONS_FILE = Path(__file__).with_name("durations.tsv")
@@ -13,6 +13,7 @@ DURATIONS_FILE = Path(__file__).with_name("durations.tsv")
 DEFAULT_CLASS_SECONDS = 2
 # Classes share a JVM up to this duration, which amortizes its start and its compilation.
 BATCH_SECONDS = 90
+SUMMARY_PREFIX = "Test run finished after"
 
 
 @dataclass(frozen=True)
@@ -56,6 +57,16 @@ def read_case_results(job_directory: Path) -> list[CaseResult]:
         for report_file in sorted(job_directory.glob("TEST-*.xml"))
         for element in ElementTree.parse(report_file).iter("testcase")
     ]
+
+
+def require_complete_run(result: JobResult) -> JobResult:
+    """Fails a test job whose JVM exited with status 0 before the launcher printed its summary."""
+    log_file = result.job.log_file
+    if result.exit_status != 0 or SUMMARY_PREFIX in log_file.read_text(errors="replace"):
+        return result
+    with log_file.open("a") as log:
+        log.write("the JVM exited with status 0 before the end of its tests\n")
+    return replace(result, exit_status=1)
 
 
 def parse_case(element: ElementTree.Element) -> CaseResult:

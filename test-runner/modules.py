@@ -27,6 +27,10 @@ class Module:
             for file in source_directory.rglob("*Test.java")
         )
 
+    def has_extended_tests(self, class_name: str) -> bool:
+        source_file = self.directory / "src/test/java" / f"{class_name.replace('.', '/')}.java"
+        return '@Tag("extended")' in source_file.read_text(encoding="utf-8")
+
     def create_java_command(self) -> list[str]:
         """Returns the command of a JVM with the options that Surefire would use, without its main class."""
         properties = self.read_surefire_settings("systemPropertyVariables")

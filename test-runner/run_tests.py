@@ -11,7 +11,7 @@ import time
 from collections import Counter
 
 from jobs import Job, JobPool, JobResult, can_create_namespaces
-from junit import CaseResult, create_test_jobs, read_case_results, write_durations
+from junit import CaseResult, create_test_jobs, read_case_results, require_complete_run, write_durations
 from modules import CLASS_PATH_FILE, ROOT_DIRECTORY, Module, list_changed_modules, list_modules
 
 OUTPUT_DIRECTORY = ROOT_DIRECTORY / "target/test-results"
@@ -115,6 +115,22 @@ def report_summary(results: list[JobResult], cases: list[CaseResult], fails_on_s
     return not failed_jobs and not (fails_on_skip and skipped_cases)
 
 
+def list_missing_classes(
+    classes_by_module: dict[Module, list[str]], cases: list[CaseResult], arguments: argparse.Namespace
+) -> list[str]:
+    """Returns the selected classes without a result. An excluded tag excuses a class, unless it was named."""
+    reported_names = {case.class_name for case in cases}
+    return [
+        class_name
+        for module, class_names in classes_by_module.items()
+        for class_name in class_names
+        if class_name not in reported_names
+        if arguments.extended
+        or class_name.rpartition(".")[2] in arguments.names
+        or not module.has_extended_tests(class_name)
+    ]
+
+
 def main() -> None:
     arguments = parse_arguments()
     start_time = time.monotonic()
@@ -136,8 +152,12 @@ def main() -> None:
     jobs = [] if lint_modules is None else create_lint_jobs(lint_modules, profile_options)
     if arguments.distribution:
         jobs.append(create_command_job("distribution", ["distribution/test"], 300))
-    for module, class_names in classes_by_module.items():
-        jobs += create_test_jobs(module, class_names, arguments.extended, OUTPUT_DIRECTORY)
+    test_jobs = [
+        job
+        for module, class_names in classes_by_module.items()
+        for job in create_test_jobs(module, class_names, arguments.extended, OUTPUT_DIRECTORY)
+    ]
+    jobs += test_jobs
     # Without namespaces, concurrent clusters could choose the same ports.
     uses_namespaces = can_create_namespaces()
     concurrency = arguments.jobs or (max(1, len(os.sched_getaffinity(0)) // CPUS_PER_JOB) if uses_namespaces else 1)
@@ -145,13 +165,17 @@ def main() -> None:
 
     results: list[JobResult] = []
     cases: list[CaseResult] = []
-    for result in JobPool(concurrency, uses_namespaces).run_jobs(jobs):
+    for job_result in JobPool(concurrency, uses_namespaces).run_jobs(jobs):
+        result = require_complete_run(job_result) if job_result.job in test_jobs else job_result
         job_cases = read_case_results(result.job.output_directory)
         report_job(result, job_cases, time.monotonic() - start_time)
         results.append(result)
         cases += job_cases
     write_durations(cases, OUTPUT_DIRECTORY / "durations.tsv")
-    sys.exit(0 if report_summary(results, cases, arguments.fail_on_skip) else 1)
+    has_passed = report_summary(results, cases, arguments.fail_on_skip)
+    if missing_names := list_missing_classes(classes_by_module, cases, arguments):
+        sys.exit(f"no test ran in {', '.join(missing_names)}; tests that are tagged `extended` need --extended")
+    sys.exit(0 if has_passed else 1)
 
 
 if __name__ == "__main__":
