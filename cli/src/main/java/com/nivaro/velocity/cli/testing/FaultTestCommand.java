@@ -72,6 +72,7 @@ public final class FaultTestCommand implements Callable<Integer> {
             throw new IllegalArgumentException("rounds=%s is below 1".formatted(roundCount));
         }
         workloadOptions.addDefault("exclude_current_share", "0.25");
+        workloadOptions.addDefault("audit_read_time", "0s");
         Workload workload = workloadOptions.loadWorkload(rate);
         List<FaultKind> kinds = faultNames.stream().map(FaultKind::parseName).toList();
         List<OperationKind> operationKinds = operationNames.isEmpty() && kinds.isEmpty()
