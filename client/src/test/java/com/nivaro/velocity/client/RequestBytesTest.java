@@ -28,14 +28,18 @@ final class RequestBytesTest extends FakeClusterFixture {
     @Test
     void sendsTheRecordedHello() throws IOException {
         try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            long startMillis = System.currentTimeMillis();
             VelocityClient connecting = VelocityClient.builder()
                     .servers("127.0.0.1:" + listener.getLocalPort())
                     .build();
             try (Socket socket = listener.accept()) {
-                // Later members may follow, which a node of 0.3.0 ignores, so the length prefix is not compared.
-                socket.getInputStream().skipNBytes(Integer.BYTES);
-                assertThat(HEX.formatHex(socket.getInputStream().readNBytes(11)))
-                        .isEqualTo("0156454c59014300000101");
+                int length = new ByteReader(socket.getInputStream().readNBytes(Integer.BYTES)).readInt();
+                ByteReader frame = new ByteReader(socket.getInputStream().readNBytes(length));
+                assertThat(HEX.formatHex(frame.readBytes(11))).isEqualTo("0156454c59014300000101");
+                assertThat(frame.readLong())
+                        .as("the wall clock, which a node of 0.3.0 ignores")
+                        .isBetween(startMillis, System.currentTimeMillis());
+                frame.requireEnd();
             } finally {
                 connecting.close(Duration.ZERO);
             }

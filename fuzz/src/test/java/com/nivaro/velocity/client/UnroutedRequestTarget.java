@@ -1,5 +1,6 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.protocol.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.fuzz.FuzzTarget;
@@ -35,13 +36,16 @@ public final class UnroutedRequestTarget implements FuzzTarget {
 
     @Override
     public void runInput(byte[] input) {
-
         for (FrameType type : FrameType.values()) {
             UnroutedRequest hashed;
             try {
                 hashed = new UnroutedRequest(type, new ByteReader(input), schema, (_, _) -> HASH);
-            } catch (MalformedDataException | VelocityException refusal) {
+            } catch (MalformedDataException refusal) {
                 assertThat(refusal.getMessage()).isNotBlank();
+                continue;
+            } catch (VelocityException refusal) {
+                assertThat(refusal.getCode()).isEqualTo(ErrorCode.INVALID_INPUT);
+                assertThat(refusal.getMessage()).containsAnyOf("has bits that", "time must be at least 0");
                 continue;
             }
             byte[] body = hashed.getBody().toByteArray();

@@ -1,5 +1,8 @@
 package com.nivaro.velocity.simulator;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -30,18 +33,24 @@ class UncommittedSuffixTest {
         scenario.simulation.close();
     }
 
-    @Test
-    void refusesALostTokenIfTheSurvivorWasAFollower() {
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureRange.SECOND_LEVEL, FeatureRange.THIRD_LEVEL})
+    void refusesALostTokenIfTheSurvivorWasAFollower(int featureLevel) {
+        restartScenario(featureLevel);
         assertLostTokenIsRefused(scenario.getOwnerId(0) % 3 + 1);
     }
 
-    @Test
-    void refusesALostTokenIfTheSurvivorLoggedOtherWritesAsTheOwner() {
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureRange.SECOND_LEVEL, FeatureRange.THIRD_LEVEL})
+    void refusesALostTokenIfTheSurvivorLoggedOtherWritesAsTheOwner(int featureLevel) {
+        restartScenario(featureLevel);
         assertLostTokenIsRefused(scenario.getOwnerId(0));
     }
 
-    @Test
-    void refusesALostTokenIfTheSurvivorHasRestarted() {
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureRange.SECOND_LEVEL, FeatureRange.THIRD_LEVEL})
+    void refusesALostTokenIfTheSurvivorHasRestarted(int featureLevel) {
+        restartScenario(featureLevel);
         SimulatedNode survivor = scenario.cluster.findOwner(0);
         Position keptPosition = scenario.append(scenario.createCharge(1)).position();
         isolateAndSendCharges(survivor.getId());
@@ -55,8 +64,10 @@ class UncommittedSuffixTest {
         assertTokenIsAccepted(keptPosition, survivor.getId());
     }
 
-    @Test
-    void acceptsTheTokensOfRetriesOfTheUncommittedWrites() {
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureRange.SECOND_LEVEL, FeatureRange.THIRD_LEVEL})
+    void acceptsTheTokensOfRetriesOfTheUncommittedWrites(int featureLevel) {
+        restartScenario(featureLevel);
         int survivorId = scenario.getOwnerId(0);
         Position keptPosition = scenario.append(scenario.createCharge(1)).position();
         List<Append> charges = isolateAndSendCharges(survivorId);
@@ -71,18 +82,24 @@ class UncommittedSuffixTest {
         positions.forEach(position -> assertTokenIsAccepted(position, survivorId));
     }
 
-    @Test
-    void resumesACursorAtTheForkIfTheSurvivorWasAFollower() {
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureRange.SECOND_LEVEL, FeatureRange.THIRD_LEVEL})
+    void resumesACursorAtTheForkIfTheSurvivorWasAFollower(int featureLevel) {
+        restartScenario(featureLevel);
         assertCursorResumesAtTheFork(scenario.getOwnerId(0) % 3 + 1);
     }
 
-    @Test
-    void resumesACursorAtTheForkIfTheSurvivorLoggedOtherOutcomesAsTheOwner() {
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureRange.SECOND_LEVEL, FeatureRange.THIRD_LEVEL})
+    void resumesACursorAtTheForkIfTheSurvivorLoggedOtherOutcomesAsTheOwner(int featureLevel) {
+        restartScenario(featureLevel);
         assertCursorResumesAtTheFork(scenario.getOwnerId(0));
     }
 
-    @Test
-    void resumesACursorAtTheForkIfTheSurvivorRestartedAfterItSteppedDown() {
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureRange.SECOND_LEVEL, FeatureRange.THIRD_LEVEL})
+    void resumesACursorAtTheForkIfTheSurvivorRestartedAfterItSteppedDown(int featureLevel) {
+        restartScenario(featureLevel);
         SimulatedNode survivor = scenario.cluster.findOwner(0);
         assertCursorResumesAtTheFork(survivor.getId(), () -> restartAfter(1_000, survivor));
     }
@@ -94,15 +111,6 @@ class UncommittedSuffixTest {
     }
 
     @Test
-    void resumesACursorAtTheStepDownBeforeFeatureLevel3() {
-        scenario.simulation.close();
-        scenario = Scenario.startAtFeatureLevel(2);
-        consumer = new FeedConsumer(scenario, true);
-
-        assertCursorResumesAtTheFork(scenario.getOwnerId(0));
-    }
-
-    @Test
     void resumesACursorWithoutMarksAtTheOutcomesThatDigestsHaveProven() {
         consumer = new FeedConsumer(scenario, false);
         SimulatedNode survivor = scenario.cluster.findOwner(0);
@@ -110,8 +118,10 @@ class UncommittedSuffixTest {
         assertCursorResumesAtTheFork(survivor.getId(), 11_000, () -> restartAfter(50, survivor));
     }
 
-    @Test
-    void acceptsATokenOfAnEntryThatCommittedWithoutTheSurvivorsKnowledge() {
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureRange.SECOND_LEVEL, FeatureRange.THIRD_LEVEL})
+    void acceptsATokenOfAnEntryThatCommittedWithoutTheSurvivorsKnowledge(int featureLevel) {
+        restartScenario(featureLevel);
         int survivorId = scenario.getOwnerId(0);
         List<Outcome> consumed = commitWithoutAcknowledgement(survivorId);
         loseOtherDisks(survivorId);
@@ -128,8 +138,10 @@ class UncommittedSuffixTest {
         assertCursorDeliversTheOtherOutcomes(consumed, survivorId);
     }
 
-    @Test
-    void repeatsNoOutcomeThatAnOrdinaryElectionCommittedAfterAStepDown() {
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureRange.SECOND_LEVEL, FeatureRange.THIRD_LEVEL})
+    void repeatsNoOutcomeThatAnOrdinaryElectionCommittedAfterAStepDown(int featureLevel) {
+        restartScenario(featureLevel);
         int survivorId = scenario.getOwnerId(0);
         Refund refund = createRefunds(1).getFirst();
         scenario.cluster.getNodes().forEach(node -> scenario.network.isolateNode(node.getId()));
@@ -166,6 +178,12 @@ class UncommittedSuffixTest {
         scenario.runForMillis(millis);
         node.cutPower();
         node.start();
+    }
+
+    private void restartScenario(int featureLevel) {
+        scenario.simulation.close();
+        scenario = Scenario.startAtFeatureLevel(featureLevel);
+        consumer = new FeedConsumer(scenario, true);
     }
 
     private void assertCursorResumesAtTheFork(int survivorId) {

@@ -119,15 +119,22 @@ class AuthorizationTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = "CLOCK", mode = EnumSource.Mode.EXCLUDE) // It has no response.
-    void checksFrameType(FrameType type) throws IOException {
+    @EnumSource
+    void refusesFrameTypeWithoutAValidCredential(FrameType type) throws IOException {
         for (String name : List.of(NO_CREDENTIAL, WRONG_CREDENTIAL)) {
             try (Socket socket = sendHelloAndRequest(name, type)) {
-                assertThat(RawConnection.readResponse(socket).readByte())
-                        .isEqualTo(ErrorCode.UNAUTHENTICATED.getWireCode());
+                ByteReader response = RawConnection.readAnyFrame(socket);
+                assertThat(FrameType.read(response)).isEqualTo(FrameType.RESPONSE);
+                response.readVarLong();
+                assertThat(response.readByte()).isEqualTo(ErrorCode.UNAUTHENTICATED.getWireCode());
                 assertThat(socket.getInputStream().read()).isNegative();
             }
         }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = "CLOCK", mode = EnumSource.Mode.EXCLUDE) // It is no request, and has no response.
+    void checksFrameType(FrameType type) throws IOException {
         for (String name : GRANTS_BY_NAME.keySet()) {
             try (Socket socket = sendHelloAndRequest(name, type)) {
                 assertThat(FrameType.read(RawConnection.readFrame(socket))).isEqualTo(FrameType.WELCOME);
