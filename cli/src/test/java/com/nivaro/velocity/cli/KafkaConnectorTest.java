@@ -255,6 +255,7 @@ final class KafkaConnectorTest {
             Connector first = startConnector(broker);
             waitUntil("the first commit", () -> first.sumMetric("lag_records") == 0);
             first.stopGracefully();
+            assertThat(first.logFile()).content().contains("[client.rack] of --kafka-properties have quotes");
             assertThat(admin.listConsumerGroupOffsets("fraud")
                             .partitionsToOffsetAndMetadata()
                             .get())
@@ -377,7 +378,7 @@ final class KafkaConnectorTest {
         return client.read("transactions", "merchant", "m1").aggregates().getLong("count");
     }
 
-    /** The properties start with a byte order mark, and the group has a trailing space, as editors leave them. */
+    /** The properties start with a byte order mark, the group has a trailing space, and the rack has quotes. */
     private Connector startConnector(KafkaBroker broker, String... options) throws IOException {
         Path propertiesFile = Files.writeString(
                 directory.resolve("client-%s.properties".formatted(connectors.size())),
@@ -386,7 +387,7 @@ final class KafkaConnectorTest {
                         .entrySet()
                         .stream()
                         .map(Object::toString)
-                        .collect(Collectors.joining("\r\n", "\ufeffgroup.id=fraud \r\n", "")));
+                        .collect(Collectors.joining("\r\n", "\ufeffgroup.id=fraud \r\n", "\r\nclient.rack=\"a\"")));
         int metricsPort = KafkaBroker.findFreePort();
         List<String> command = Programs.createJavaCommand(
                 List.of("-Xmx256m", "-XX:TieredStopAtLevel=1"), VelocityCommand.class.getName());
