@@ -57,11 +57,14 @@ class MetricsTest {
 
     @Test
     void countsAndTimesAppendsAndTheirLogWrites() {
-        // Redirects and retries are requests too.
-        waitUntil("every append is counted and timed", () -> {
-            double requestCount = sumSeries("velocity_requests_total{operation=\"append\"}");
-            return requestCount >= APPEND_COUNT
-                    && requestCount == sumSeries("velocity_request_duration_seconds_count{operation=\"append\"}");
+        // Redirects and retries are requests too, and each that is refused is counted as an error instead of being
+        // timed.
+        waitUntil("every append is counted, and timed or refused", () -> {
+            double timedCount = sumSeries("velocity_request_duration_seconds_count{operation=\"append\"}");
+            double untimedCount = sumSeries("velocity_requests_total{operation=\"append\"}") - timedCount;
+            return timedCount >= APPEND_COUNT
+                    && untimedCount >= 0
+                    && untimedCount <= sumSeries("velocity_request_errors_total");
         });
         assertThat(sumSeries("velocity_request_duration_seconds_sum{operation=\"append\"}"))
                 .isPositive();
