@@ -61,11 +61,7 @@ public final class RequestRouter {
     public CompletableFuture<RoutedAnswer> routeRequest(
             FrameType type, ByteReader body, long schemaVersion, int pinnedNodeId, long deadlineNanos) {
         ClusterMetadata cluster = getMetadata(schemaVersion);
-        UnroutedRequest request = new UnroutedRequest(
-                type,
-                body,
-                cluster.getSchema(),
-                (stream, value) -> cluster.getHasher(stream.name()).hashClearValue(value));
+        UnroutedRequest request = hashRequest(cluster, type, body);
         Request.Decoder<RoutedAnswer> decoder = (answer, partition, nodeId) -> {
             ByteWriter routed = new ByteWriter(answer.getRemaining() + 32).writeVarLong(partition);
             routed.writeVarLong(nodeId).writeBytes(answer.getArray(), answer.getOffset(), answer.getRemaining());
@@ -85,6 +81,13 @@ public final class RequestRouter {
                 ReadBounds.hasMinPosition(request.getBody()),
                 request.readsSecondaryKey());
         return call.submitEncodedRead(type, partition, request.getBody(), readClass, pinnedNodeId, decoder);
+    }
+
+    /** Answers with the partition to which {@link #routeRequest} would send the request in {@code body}. */
+    public RoutedAnswer lookUpPartition(FrameType type, ByteReader body, long schemaVersion) {
+        ClusterMetadata cluster = getMetadata(schemaVersion);
+        int partition = hashRequest(cluster, type, body).findPartition(cluster.getLayout().getPartitionCount());
+        return new RoutedAnswer(new ByteWriter().writeVarLong(partition), schemaVersion);
     }
 
     /**
@@ -177,6 +180,14 @@ public final class RequestRouter {
         return submitter
                 .confirmSchema(deadlineNanos)
                 .thenCompose(cluster -> MetadataCalls.readMetadata(new Call(submitter, cluster, deadlineNanos)));
+    }
+
+    private static UnroutedRequest hashRequest(ClusterMetadata cluster, FrameType type, ByteReader body) {
+        return new UnroutedRequest(
+                type,
+                body,
+                cluster.getSchema(),
+                (stream, value) -> cluster.getHasher(stream.name()).hashClearValue(value));
     }
 
     private static VelocityException createMissingSchemaError() {

@@ -20,6 +20,9 @@ public final class UnroutedRequest {
     /** The receiving node's own replica must answer the read. */
     public static final int LOCAL_REPLICA = ClusterLayout.METADATA_PARTITION + 2;
 
+    /** The node executes nothing, and answers with the request's partition. A node of release 0.3.0 refuses it. */
+    public static final int PARTITION_LOOKUP = ClusterLayout.METADATA_PARTITION + 3;
+
     private final ByteWriter body;
     private final ValueReplacer replacer;
     private final SchemaDescriptor.Stream stream;

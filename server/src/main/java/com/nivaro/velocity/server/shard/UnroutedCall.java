@@ -40,6 +40,10 @@ final class UnroutedCall extends RouterCall<RequestRouter.RoutedAnswer> {
             throw new VelocityException(
                     ErrorCode.NO_QUORUM, "the node is starting, or has no credentials_file and so routes nothing");
         }
+        if (partition == UnroutedRequest.PARTITION_LOOKUP) {
+            return CompletableFuture.completedFuture(
+                    router.lookUpPartition(type, body, announcedSchemaVersion.getAsLong()));
+        }
         int pinnedNodeId =
                 partition == UnroutedRequest.LOCAL_REPLICA ? context.config().nodeId() : NodeAddress.NO_NODE;
         return router.routeRequest(type, body, announcedSchemaVersion.getAsLong(), pinnedNodeId, deadlineNanos);

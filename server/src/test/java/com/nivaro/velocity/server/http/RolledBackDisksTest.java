@@ -180,7 +180,7 @@ class RolledBackDisksTest {
     }
 
     /** Keeps the inodes and creation times of {@code target}, as a block-level snapshot does. */
-    private static void copyInPlace(Path source, Path target) throws IOException {
+    static void copyInPlace(Path source, Path target) throws IOException {
         Files.createDirectories(target);
         try (Stream<Path> paths = Files.walk(target)) {
             for (Path path : paths.toList().reversed()) {

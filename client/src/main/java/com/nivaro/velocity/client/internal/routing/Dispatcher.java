@@ -222,10 +222,21 @@ public final class Dispatcher {
     void dispatchWrites(int partition) {
         long nowNanos = MonotonicClock.nanoTime();
         table.forEach(request -> {
-            if (request.kind == Request.Kind.WRITE && request.partition == partition && request.pendingMask == 0) {
+            if (RollbackDetector.getWritePartition(request) == partition && request.pendingMask == 0) {
                 dispatch(request, nowNanos);
             }
         });
+    }
+
+    /** Continues an unrouted write whose partition is now known, or fails it with the {@code refusal} of that lookup. */
+    void onPartitionLookup(Request<?> write, @Nullable VelocityException refusal) {
+        if (isActive(write) && write.pendingMask == 0) {
+            if (refusal == null) {
+                dispatch(write, MonotonicClock.nanoTime());
+            } else {
+                failRequest(write, refusal);
+            }
+        }
     }
 
     public void close() {
@@ -252,8 +263,10 @@ public final class Dispatcher {
         } else if (nowNanos >= request.nodeDeadlineNanos
                 || request.kind == Request.Kind.DISCOVERY
                 || request.kind == Request.Kind.CONFIRMATION
-                || request.unconfirmedRefusal != null
-                || (request.kind == Request.Kind.WRITE && rollbackDetector.blocksWrite(request))) {
+                || request.unconfirmedRefusal != null) {
+            schedule(request, request.deadlineNanos);
+        } else if (rollbackDetector.blocksRequest(request)) {
+            rollbackDetector.lookUpPartition(request);
             schedule(request, request.deadlineNanos);
         } else if (request.kind == Request.Kind.OPERATOR) {
             dispatchOperatorRequest(request, nowNanos);
@@ -514,7 +527,7 @@ public final class Dispatcher {
                     case OPERATOR -> "node " + request.pinnedNodeId;
                     case WRITE, READ -> "partition " + request.partition;
                 });
-        if (request.kind == Request.Kind.WRITE && rollbackDetector.blocksWrite(request)) {
+        if (rollbackDetector.blocksRequest(request)) {
             message.append(", which must first confirm that it has kept this client's acknowledged writes");
         }
         for (Connection connection :

@@ -66,6 +66,11 @@ public final class Request<T> extends ClientFuture<T> {
     /** Chooses the node that routes an unrouted request. It follows from the key, whose requests so stay in order. */
     public int affinity;
 
+    /** The partition of an unrouted write, once the {@link RollbackDetector} has looked it up. */
+    int routedPartition = NONE;
+
+    boolean hasPartitionLookup;
+
     long id;
 
     /** When nodes should give up: early enough for their refusal to arrive before {@code deadlineNanos}. */

@@ -8,7 +8,9 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.PositionStatus;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.UnroutedRequest;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -32,6 +34,7 @@ final class RollbackDetector {
     private long[] pendingOffsets = {};
     private long[] checkNumbers = {};
 
+    private int pendingCount;
     private int requestCount;
     private boolean closed;
 
@@ -40,10 +43,52 @@ final class RollbackDetector {
         this.eventLoop = eventLoop;
     }
 
-    boolean blocksWrite(Request<?> write) {
-        return write.partition < pendingOffsets.length
-                && pendingOffsets[write.partition] > 0
-                && write.type != FrameType.REPORT_LOST_POSITION;
+    /** Returns {@link Request#NONE} for anything but a write whose partition is known. */
+    static int getWritePartition(Request<?> request) {
+        return request.kind == Request.Kind.WRITE ? request.partition : request.routedPartition;
+    }
+
+    boolean blocksRequest(Request<?> request) {
+        if (pendingCount == 0 || request.type == FrameType.REPORT_LOST_POSITION) {
+            return false;
+        }
+        int partition = getWritePartition(request);
+        return partition == Request.NONE
+                ? request.partition == UnroutedRequest.ANY_REPLICA && request.type.isForwardable()
+                : partition < pendingOffsets.length && pendingOffsets[partition] > 0;
+    }
+
+    /** Asks a node for the partition of a blocked write that it must hash, so that no other partition's check delays that. */
+    void lookUpPartition(Request<?> write) {
+        if (getWritePartition(write) != Request.NONE || write.hasPartitionLookup) {
+            return;
+        }
+        write.hasPartitionLookup = true;
+        Request<Integer> lookup = new Request<>(
+                Request.Kind.UNROUTED,
+                write.type,
+                UnroutedRequest.PARTITION_LOOKUP,
+                new ByteWriter().writeBytes(write.body, 0, write.bodyLength),
+                write.deadlineNanos,
+                (answer, partition, nodeId) -> answer.readVarInt());
+        lookup.encoder = write.encoder;
+        lookup.affinity = write.affinity;
+        lookup.whenCompleteAsync(
+                (partition, failure) -> {
+                    write.hasPartitionLookup = false;
+                    if (failure == null) {
+                        write.routedPartition = partition;
+                        dispatcher.onPartitionLookup(write, null);
+                    } else if (failure instanceof VelocityException refusal && !refusal.isOutcomeUnknown()) {
+                        dispatcher.onPartitionLookup(write, refusal);
+                    }
+                },
+                eventLoop);
+        eventLoop.execute(() -> {
+            if (!closed) {
+                sendRequest(lookup);
+            }
+        });
     }
 
     /** Returns the number of its own unfinished requests, for which a closing client does not wait. */
@@ -71,6 +116,7 @@ final class RollbackDetector {
                     && writtenOffsets.canCheckPositions()
                     && writtenOffsets.getOffset(partition) > 0) {
                 if (pendingOffsets[partition] == 0) {
+                    pendingCount++;
                     pendingOffsets[partition] = writtenOffsets.getOffset(partition);
                 }
                 scheduleCheck(partition, writtenOffsets, 0);
@@ -126,6 +172,7 @@ final class RollbackDetector {
     }
 
     private void releaseWrites(int partition) {
+        pendingCount--;
         pendingOffsets[partition] = 0;
         eventLoop.execute(() -> dispatcher.dispatchWrites(partition));
     }
