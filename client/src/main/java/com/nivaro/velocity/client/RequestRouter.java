@@ -86,7 +86,8 @@ public final class RequestRouter {
     /** Answers with the partition to which {@link #routeRequest} would send the request in {@code body}. */
     public RoutedAnswer lookUpPartition(FrameType type, ByteReader body, long schemaVersion) {
         ClusterMetadata cluster = getMetadata(schemaVersion);
-        int partition = hashRequest(cluster, type, body).findPartition(cluster.getLayout().getPartitionCount());
+        int partition = hashRequest(cluster, type, body)
+                .findPartition(cluster.getLayout().getPartitionCount());
         return new RoutedAnswer(new ByteWriter().writeVarLong(partition), schemaVersion);
     }
 

@@ -52,6 +52,8 @@ public final class RequestHeader {
 
     /** Returns whether the body is that of an {@link UnroutedRequest}. */
     public boolean isUnrouted() {
-        return partition == UnroutedRequest.ANY_REPLICA || partition == UnroutedRequest.LOCAL_REPLICA || partition == UnroutedRequest.PARTITION_LOOKUP;
+        return partition == UnroutedRequest.ANY_REPLICA
+                || partition == UnroutedRequest.LOCAL_REPLICA
+                || partition == UnroutedRequest.PARTITION_LOOKUP;
     }
 }

@@ -4,9 +4,9 @@ import static com.nivaro.velocity.server.http.RolledBackDisksTest.copyInPlace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.client.AppendResult;
+import com.nivaro.velocity.client.Credential;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.VelocityClient;
-import com.nivaro.velocity.client.Credential;
 import com.nivaro.velocity.server.InProcessCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -64,7 +64,8 @@ class UnroutedRollbackTest {
                     cluster.startNode(nodeId);
                 }
                 startPayments(client, "first")
-                        .forEach(payment -> assertThat(payment.join().isDeclined()).isFalse());
+                        .forEach(payment ->
+                                assertThat(payment.join().isDeclined()).isFalse());
                 MAJORITY.forEach(cluster::stopNode);
                 for (int nodeId : MAJORITY) {
                     cluster.deleteMarker(nodeId);
@@ -84,7 +85,8 @@ class UnroutedRollbackTest {
 
     private static List<CompletableFuture<AppendResult>> startPayments(VelocityClient client, String eventId) {
         return CARDS.stream()
-                .map(card -> client.appendAsync(STREAM, Event.withId(eventId).with("card", card).withDecision("pay")))
+                .map(card -> client.appendAsync(
+                        STREAM, Event.withId(eventId).with("card", card).withDecision("pay")))
                 .toList();
     }
 }
