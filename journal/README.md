@@ -23,19 +23,26 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 | | Moves that cannot complete | [Move recovery](design/move-recovery.md) |
 | | Creating a cluster | [Cluster creation](design/cluster-creation.md) |
 | | Rolling upgrades | [Feature levels](design/feature-levels.md) |
+| | The oldest level and client that a node serves | [Minimum feature level](design/minimum-feature-level.md) |
+| | Extending stored metadata | [Tagged sections](design/tagged-sections.md) |
 | | Cluster time and retention | [Log time](design/log-time.md) |
+| | Detecting clocks that are wrong together | [Callers' clocks](design/caller-clocks.md) |
 | | When a node halts | [Halts](design/halts.md) |
 | Loss and restore | Backups and the scrub | [Backup](design/backup.md) |
 | | Timelines, tokens and feed cursors | [Lineage](design/lineage.md) |
+| | Detecting a lost token or cursor position | [Epoch history](design/epoch-history.md) |
 | | Lost tokens and cursors after a rollback | [Epoch history](design/epoch-history.md) |
 | | Accepted data loss in a partition | [Robustness](design/robustness.md) |
 | | Accepted data loss in the metadata group | [Metadata loss](design/metadata-loss.md) |
+| | Connectors after a restore | [Schema acceptance](design/schema-acceptance.md) |
 | Authorizations | The budget of the whole path | [Authorization path](design/authorization-path.md) |
 | | Threads and sockets | [Node runtime](design/node-runtime.md) |
 | | CPU affinity | [Thread placement](design/thread-placement.md) |
 | | Batching of socket writes | [Write pacing](design/write-pacing.md) |
 | | Answering from the client's zone | [Local answers](design/local-answers.md) |
 | | Applying an event | [Apply path](design/apply-path.md) |
+| | Refusing writes under overload | [Write admission](design/write-admission.md) |
+| | Defining a log command | [Command handlers](design/command-handlers.md) |
 | | The definition of log commands | [Command handlers](design/command-handlers.md) |
 | | Cold nodes | [Warm-up](design/warm-up.md) |
 | State | The window store | [Windows](design/windows.md) |
@@ -54,7 +61,9 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 | | Its index and filters | [History index](design/history-index.md) |
 | | Pacing background I/O | [Background I/O](design/background-io.md) |
 | | The time of a start | [Restart](design/restart.md) |
+| | Shipping native libraries | [Native libraries](design/native-libraries.md) |
 | Interfaces | The Java client and the HTTP gateway | [Client](design/client.md) |
+| | Defining a request | [Request definitions](design/request-definitions.md) |
 | | One definition and one codec per request | [Request definitions](design/request-definitions.md) |
 | | What an error code promises | [Error promises](design/error-promises.md) |
 | | File import | [Ingest](design/ingest.md) |
@@ -66,6 +75,8 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 | Testing | The simulator | [Simulator](design/simulator.md) |
 | | Faults on real processes | [Fault suite](design/fault-suite.md) |
 | | The load generator and its checker | [Load generator](design/load-generator.md) |
+| | Measuring repeated faults | [Fault benchmark](design/fault-benchmark.md) |
+| | The workload of a scorer | [Scorer workload](design/scorer-workload.md) |
 | | Three zones on one machine | [Zone lab](design/zone-lab.md) |
 | | Running the tests concurrently | [Test runner](design/test-runner.md) |
 

@@ -22,3 +22,13 @@ Only the last was built.
 - Each job has a network namespace, which replaced the disjoint sets of ports. Without root the jobs run in series.
 - The compilation is unchecked. Error Prone and NullAway compile again in another directory, as one job beside the tests.
 - One job runs per four CPUs. Most long tests wait for a cluster, and their timeouts assume that it gets CPU time. No timeout or seed was changed.
+
+## Runs
+
+All on 32 vCPUs, beside other builds and clusters.
+
+| Schedule | Load average | `.ci/run` | Result |
+|---|---|---|---|
+| No recorded durations, so all of `cli` was one job; 10 jobs at a time | 25 to 35 | 15.6 min | Two tests needed an address outside the loopback range, which the namespace now has |
+| Recorded durations, 8 jobs at a time | About 85 | 10.2 min | It found a real defect: a busy node halted |
+| The same | Up to 130 | 14.2 min | `MetricsTest` assumed that no append is redirected. It was wrong, and now accounts for refusals |

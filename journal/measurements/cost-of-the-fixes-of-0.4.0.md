@@ -1,0 +1,25 @@
+# What the fixes after 0.3.0 cost on the authorization path
+
+## Method
+
+Nodes of `1a408f6f` and of `fc7a6e6a` ran alternately on a quiet machine of 32 vCPUs, both with the generator and the lab of `fc7a6e6a`. Each run had a preloaded, full window.
+
+```sh
+benchmarks/run --node-checkout CHECKOUT --rate 250000 --cpus-per-node 7 --poll-idle-cpus --preload --warmup 10s --duration 60s
+```
+
+## Runs, in order
+
+| Nodes | p50 ms | p99.9 ms | Longest ms | Late | CPU µs | Of that on shards | Bytes written | Steal | fsync p99.9 ms |
+|---|---:|---:|---:|---:|---:|---:|---:|---:|---:|
+| `1a408f6f` | 5.42 | 10.42 | 18.9 | 0 | 30.62 | 22.16 | 221 | 0.11% | 4.0 |
+| `fc7a6e6a` | 5.24 | 9.57 | 15.1 | 0 | 28.92 | 22.40 | 172 | 0.05% | 3.0 |
+| `1a408f6f` | 5.24 | 10.79 | 93.8 | 3,614 | 26.40 | 19.81 | 175 | 0.06% | 2.4 |
+| `fc7a6e6a` | 5.25 | 8.63 | 17.4 | 0 | 27.81 | 21.63 | 168 | 0.03% | 2.6 |
+| `1a408f6f` | 5.09 | 8.38 | 80.3 | 2,810 | 24.74 | 19.30 | 172 | 0.02% | 2.1 |
+| `fc7a6e6a` | 5.07 | 8.95 | 17.6 | 0 | 27.98 | 21.59 | 175 | 0.03% | 1.7 |
+
+Every run was valid, held the limit and had no violation. The audit took 10 to 13 s.
+
+Latency is unchanged. The medians of CPU time are 26.4 and 28.0 µs, and the new one lies inside the old range, but the first run of `1a408f6f` also had a merge of 1.9 µs that no other run had.
+In the other two pairs the shards took 1.8 and 2.3 µs more. Two runs of `1a408f6f` had one stall of 80 to 94 ms without a slow fsync or steal; its cause is not known, so its absence from the new runs is no claim.
