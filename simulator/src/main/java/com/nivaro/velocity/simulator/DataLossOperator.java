@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 /**
  * Follows the runbook once all nodes are up: accepts data loss on one replica whose status keeps asking for it. It does
  * so only where a disk was really lost, so that any other wait fails the run. It confirms a disk only if that
- * was not restored.
+ * was not restored, and only in a run that can have a silent voter or after a change of machines.
  */
 final class DataLossOperator {
     private static final long CHECK_INTERVAL_NANOS = 400 * MILLISECOND;
@@ -64,6 +64,11 @@ final class DataLossOperator {
 
     /** Returns whether a replica asks for a confirmation that can be given. */
     private boolean confirmCurrentDisk(int partition) {
+        if (cluster.getSettings().raftOptions().voterSilenceNanos() != Simulation.SHORT_VOTER_SILENCE_NANOS
+                && cluster.listHolders(partition).stream()
+                        .noneMatch(node -> node.getDisk().hasChangedMachines())) {
+            return false;
+        }
         for (SimulatedNode node : cluster.listHolders(partition)) {
             if (!node.getDisk().isAwaitingRepair(partition)
                     && hasProblem(node, partition, "`velocity node confirm-disks %s`".formatted(node.getId()))) {

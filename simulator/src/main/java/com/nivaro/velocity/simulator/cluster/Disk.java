@@ -92,6 +92,10 @@ public final class Disk {
     }
 
     /** Returns whether losing another node's disk now would make two lost disks. */
+    public boolean hasChangedMachines() {
+        return machineCount > 1;
+    }
+
     public boolean isAwaitingRepair() {
         return listHeldPartitions().stream().anyMatch(partition -> awaitsRepair[partition]);
     }
