@@ -91,11 +91,11 @@ public final class Disk {
         return lookupEndNanos - scheduler.getNowNanos();
     }
 
-    /** Returns whether losing another node's disk now would make two lost disks. */
     public boolean hasChangedMachines() {
         return machineCount > 1;
     }
 
+    /** Returns whether losing another node's disk now would make two lost disks. */
     public boolean isAwaitingRepair() {
         return listHeldPartitions().stream().anyMatch(partition -> awaitsRepair[partition]);
     }
