@@ -29,8 +29,11 @@ public record IntegerFormat(Map<String, Integer> decimalsByName, char decimalSep
     /** By the text around the number, which 0 replaces. Accountants write a negative amount in parentheses. */
     private static final Map<String, Integer> SIGNS = Map.of("0", 1, "+0", 1, "0+", 1, "-0", -1, "0-", -1, "(0)", -1);
 
-    /** Three digits after the separator, as in 1.200, are more probably thousands. */
-    private static final Pattern PROBABLE_THOUSANDS = Pattern.compile("[1-9][0-9]{0,2}[.,][0-9]{3}");
+    /** Three digits after the separator, as in 1.200, are more probably thousands. ₹.500 is 500 rupees. */
+    private static final Pattern PROBABLE_THOUSANDS = Pattern.compile("([1-9][0-9]{0,2})?[.,][0-9]{3}");
+
+    /** Japanese invoices end a positive amount with a hyphen, as in ¥10,000-. */
+    private static final Pattern TERMINATED_YEN = Pattern.compile("[¥￥]\\h*[0-9,]+\\h*[-−]");
 
     /** The cent, its full-width form, the mill and the pfennig. */
     private static final Pattern MINOR_UNIT_SYMBOL = Pattern.compile("[¢￠₥₰]");
@@ -78,6 +81,11 @@ public record IntegerFormat(Map<String, Integer> decimalsByName, char decimalSep
         }
         if (text.chars().anyMatch(character -> character > '9' && Character.isDigit(character))) {
             throw createInputError(name + " has digits other than 0 to 9; convert them");
+        }
+        if (TERMINATED_YEN.matcher(text).matches()) {
+            throw createInputError(name
+                    + " is in yen and ends with a hyphen, which can be a sign or a terminator;"
+                    + " remove it, and write the sign of a negative amount first");
         }
         Matcher number = NUMBER.matcher(text);
         if (!number.find()) {

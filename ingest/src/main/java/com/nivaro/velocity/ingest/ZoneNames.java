@@ -64,6 +64,11 @@ enum ZoneNames {
         if (offset != null || !(name.contains(" ") || UNIQUE_ABBREVIATIONS.contains(name.toUpperCase(Locale.ROOT)))) {
             return offset;
         }
+        Set<ZoneId> namedZones = ZONES_BY_NAME.getOrDefault(name, Set.of());
+        if (this == GENERIC) {
+            // Chicago and Mexico City both write Central Time, and differ by an hour in summer.
+            return findOffset(name, localTime, namedZones);
+        }
         offset = findOffset(name, localTime, Set.of(parsedZone));
         // Windows writes the name of standard time in summer too, so another region's use of it proves nothing.
         String standardName = TimeZone.getTimeZone(parsedZone).getDisplayName(false, TimeZone.LONG, Locale.US);
@@ -71,7 +76,7 @@ enum ZoneNames {
             return offset;
         }
         // The formatter's choice can lack the name: it takes Africa/Abidjan for British Summer Time.
-        return findOffset(name, localTime, ZONES_BY_NAME.getOrDefault(name, Set.of()));
+        return findOffset(name, localTime, namedZones);
     }
 
     /** Returns the one offset that {@code zones} call {@code name} at {@code localTime}, or null. */
@@ -88,7 +93,9 @@ enum ZoneNames {
     }
 
     private static Map<String, Set<ZoneId>> indexZones() {
-        Set<String> ids = ZoneId.getAvailableZoneIds();
+        Set<String> ids = new HashSet<>(ZoneId.getAvailableZoneIds());
+        // These belong to no region, and one of them has Pacific Time without daylight time.
+        ids.removeIf(id -> id.startsWith("SystemV/"));
         Map<String, Set<ZoneId>> zonesByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         // Each row has an id, followed by that zone's names.
         for (String[] row : DateFormatSymbols.getInstance(Locale.US).getZoneStrings()) {

@@ -141,6 +141,10 @@ final class TimeFormatTest {
             value = {
                 "zzzz, 2026-07-15, Australian Eastern Standard Time, America/New_York, +10:00",
                 "vvvv, 2026-07-15, Australian Central Time, America/Chicago, +09:30",
+                "vvvv, 2026-07-15, Central Time, America/Mexico_City, -06:00",
+                "vvvv, 2026-07-15, Central Time, America/Chicago, -05:00",
+                "vvvv, 2026-07-15, Pacific Time, , -07:00",
+                "vvvv, 2026-01-15, Eastern Time, , -05:00",
                 "zzzz, 2026-01-15, Mexican Pacific Standard Time, America/Los_Angeles, -07:00",
                 "zzzz, 2026-07-15, British Summer Time, , +01:00",
                 "zzzz, 2026-07-15, irish standard time, , +01:00",
@@ -155,6 +159,14 @@ final class TimeFormatTest {
                 .isEqualTo(OffsetDateTime.parse(date + "T10:00" + expectedOffset)
                         .toInstant()
                         .toEpochMilli());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2026-07-15, Central Time", "2026-07-15, Mountain Time", "2026-01-15, Australian Eastern Time"})
+    void rejectsAGenericNameOfRegionsWithDifferentOffsets(String date, String name) {
+        TimeFormat format = new TimeFormat(null, null, List.of(new TimePattern("yyyy-MM-dd HH:mm vvvv")));
+        assertThatThrownBy(() -> format.parseMillis("time", date + " 10:00 " + name))
+                .hasMessageContainingAll("several regions share", "--time-zone");
     }
 
     @ParameterizedTest
