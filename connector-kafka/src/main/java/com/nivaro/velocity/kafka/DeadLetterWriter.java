@@ -114,12 +114,14 @@ final class DeadLetterWriter {
                     .formatted(record.topic(), record.partition(), record.offset())
                     .getBytes(UTF_8);
         }
+        // Compaction removes a record without a value after delete.retention.ms.
+        byte[] value = isCompacted && record.value() == null ? new byte[0] : record.value();
         ProducerRecord<byte[], byte[]> letter = hasPayload
                 ? new ProducerRecord<>(
                         topic,
                         null,
                         key,
-                        record.value(),
+                        value,
                         List.of(record.headers().toArray()))
                 : new ProducerRecord<>(topic, key, new byte[0]);
         if (!hasPayload) {

@@ -66,6 +66,13 @@ final class DeadLetterWriterTest {
     }
 
     @Test
+    void keepsCompactionFromRemovingTheLetterOfATombstone() {
+        new DeadLetterWriter(producer, "dead", true)
+                .sendRecord(new ConsumerRecord<>("charges", 1, 7, "a".getBytes(UTF_8), null), cause);
+        assertThat(producer.history().getFirst().value()).isEmpty();
+    }
+
+    @Test
     void repeatsALetterThatSharedABatchWithAnInvalidOne() {
         var refusals = List.of(new KafkaException("part of a batch with invalid records"))
                 .iterator();
