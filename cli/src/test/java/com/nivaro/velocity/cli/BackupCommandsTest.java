@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
 import com.nivaro.velocity.testkit.cluster.LocalSecrets;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -21,7 +23,7 @@ final class BackupCommandsTest {
     Path directory;
 
     @Test
-    void restoresOntoMoreNodesAndAllowsDecisionsOnceTheLossIsAccepted() {
+    void restoresOntoMoreNodesAndAllowsDecisionsOnceTheLossIsAccepted() throws IOException {
         Path source = directory.resolve("source");
         Path restored = directory.resolve("restored");
         Path target = directory.resolve("backups");
@@ -60,6 +62,10 @@ final class BackupCommandsTest {
                     .contains("restore_not_accepted", "velocity restore accept");
             assertThat(runCommand("restore accept", restored).getError())
                     .contains("--schema FILE", "--schema-is-latest");
+            Path invalidSchema = Files.writeString(directory.resolve("invalid.yaml"), "streams: 1");
+            CommandResult refusal = runCommand("restore accept --json --schema " + invalidSchema, restored);
+            assertThat(refusal.getError()).contains("invalid.yaml");
+            assertThat(refusal.output()).startsWith("{\"valid\":false");
             assertThat(runCommand(REFUND + " --idempotency-key r2", restored).getError())
                     .contains("restore_not_accepted");
             assertThat(runCommand("restore accept --schema-is-latest --json", restored)

@@ -118,11 +118,7 @@ final class DeadLetterWriter {
         byte[] value = isCompacted && record.value() == null ? new byte[0] : record.value();
         ProducerRecord<byte[], byte[]> letter = hasPayload
                 ? new ProducerRecord<>(
-                        topic,
-                        null,
-                        key,
-                        value,
-                        List.of(record.headers().toArray()))
+                        topic, null, key, value, List.of(record.headers().toArray()))
                 : new ProducerRecord<>(topic, key, new byte[0]);
         if (!hasPayload) {
             addHeader(letter, "velocity.payload.omitted", "true");

@@ -58,11 +58,11 @@ final class RestoreAcceptCommand extends ClientCommand {
         return new Output(json.toString(), text);
     }
 
-    private static String applySchema(VelocityClient client, Path file) {
+    private String applySchema(VelocityClient client, Path file) {
         SchemaSource source = new SchemaSource(SchemaCommand.readFile(file), false);
         try {
             return new SchemaApplyCommand()
-                    .changeSchema(client, SchemaState.readState(client), source, file.toString())
+                    .changeSchema(client, SchemaState.readState(client), source, file.toString(), isJson())
                     .text();
         } catch (VelocityException refusal) {
             throw refusal.getCode() != ErrorCode.INVALID_INPUT

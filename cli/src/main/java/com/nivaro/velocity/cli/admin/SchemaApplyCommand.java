@@ -19,6 +19,6 @@ final class SchemaApplyCommand extends SchemaChangeCommand {
     @Override
     protected Output sendRequests(VelocityClient client) {
         SchemaSource source = new SchemaSource(SchemaCommand.readFile(file), backfills);
-        return changeSchema(client, SchemaState.readState(client), source, file.toString());
+        return changeSchema(client, SchemaState.readState(client), source, file.toString(), isJson());
     }
 }

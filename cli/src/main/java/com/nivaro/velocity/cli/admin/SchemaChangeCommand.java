@@ -57,9 +57,10 @@ abstract class SchemaChangeCommand extends ClientCommand {
     private boolean allowsNewDecisionIds;
 
     /** Makes {@code source} the version after that of {@code state}, unless it would change nothing. */
-    final Output changeSchema(VelocityClient client, SchemaState state, SchemaSource source, String sourceName) {
+    final Output changeSchema(
+            VelocityClient client, SchemaState state, SchemaSource source, String sourceName, boolean isJson) {
         Schema current = state.latest();
-        Schema next = parseSuccessor(current, source, sourceName);
+        Schema next = parseSuccessor(current, source, sourceName, isJson);
         boolean isNew = next.getFingerprint() != current.getFingerprint()
                 || (!current.isPending() && !current.getDefects().isEmpty())
                 || next.getHistory().entries().size()
@@ -78,7 +79,7 @@ abstract class SchemaChangeCommand extends ClientCommand {
             try {
                 effects.requireAllowed();
             } catch (VelocityException refusal) {
-                report.createOutput("refused").printResult(isJson());
+                report.createOutput("refused").printResult(isJson);
                 throw refusal;
             }
             client.submitMetadataCommand(
@@ -116,7 +117,7 @@ abstract class SchemaChangeCommand extends ClientCommand {
                 .collect(Collectors.toSet());
     }
 
-    private Schema parseSuccessor(Schema current, SchemaSource source, String sourceName) {
+    private static Schema parseSuccessor(Schema current, SchemaSource source, String sourceName, boolean isJson) {
         int byteCount = source.text().getBytes(StandardCharsets.UTF_8).length;
         if (byteCount > Limits.MAX_SCHEMA_BYTES) {
             throw new IllegalArgumentException(
@@ -125,7 +126,7 @@ abstract class SchemaChangeCommand extends ClientCommand {
         try {
             return current.parseSuccessor(source, sourceName);
         } catch (SchemaException mistake) {
-            SchemaCommand.printMistake(mistake, isJson());
+            SchemaCommand.printMistake(mistake, isJson);
             throw mistake;
         }
     }

@@ -72,6 +72,6 @@ final class SchemaRollbackCommand extends SchemaChangeCommand {
                     VERSION_OPTION);
         }
         String namePrefix = version == null ? MetadataCommand.ApplySchema.ROLLBACK_NAME_PREFIX : "schema version ";
-        return changeSchema(client, state, new SchemaSource(text, true), namePrefix + targetVersion);
+        return changeSchema(client, state, new SchemaSource(text, true), namePrefix + targetVersion, isJson());
     }
 }
