@@ -1,6 +1,6 @@
 # Review of the tests that changed for 0.4.0
 
-A model that wrote none of the changes read every hunk from release 0.3.0 (`1a408f6f`) to commit `2523a386` that changes or removes a line of code in the tests,
+A model that wrote none of the changes read every hunk from release 0.3.0 (`1a408f6f`) to commit `28f24e45` that changes or removes a line of code in the tests,
 `checker`, `simulator` or `testkit`. It did not read the microbenchmarks or the files that are new, apart from `test-runner/`.
 [The previous review](review-of-changed-tests.md) covers release 0.3.0.
 
@@ -23,6 +23,8 @@ A model that wrote none of the changes read every hunk from release 0.3.0 (`1a40
 - `load` and `benchmark` read a sample beyond 500,000 refunded charges and feed entries, and their report says how many. Their verdict is no proof that no refund was lost.
 - With `attempt_timeout`, the generator waits for its last attempts too before it reports pending requests. The default is unchanged.
 - The simulator and `StubCluster` now use the product's request codecs, so they no longer show a change of the encoding. `RequestBytesTest` and `ReleaseUpgradeTest` do.
+- The server's `MetricsTest` wrongly required that refused appends are timed. It now requires enough timed appends, and at most as many untimed ones as errors.
+  That bound is loose by the errors of other operations, because the counter of errors has no label for the operation.
 - A `Scenario` that names no level now runs at level 3. Level 2 has the parameterized classes and the random seeds that delay the activation.
 
 ## Changes that are as strict
