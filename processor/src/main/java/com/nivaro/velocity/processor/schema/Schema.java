@@ -23,6 +23,7 @@ public final class Schema {
     private final Schema firstVersion;
     private final SchemaDescriptor descriptor;
     private final List<KeyDefinition> awaitedKeys;
+    private final boolean hasRetention;
 
     /** The successor that 0.1.0 stored, so that the partitions of a node parse each such version once. */
     private @Nullable Schema legacySuccessor;
@@ -36,6 +37,7 @@ public final class Schema {
         this.firstVersion = firstVersion == null ? this : firstVersion;
         List<StreamDefinition> streams = revision.serving().streams();
         descriptor = new SchemaDescriptor(revision.version(), describeStreams(streams));
+        hasRetention = streams.stream().anyMatch(StreamDefinition::hasRetention);
         awaitedKeys = revision.pending() == null
                 ? List.of()
                 : new Transition(streams, revision.getDeclared().streams()).listAwaitedKeys(revision.history());
@@ -272,7 +274,7 @@ public final class Schema {
     }
 
     public boolean hasRetention() {
-        return getStreams().stream().anyMatch(StreamDefinition::hasRetention);
+        return hasRetention;
     }
 
     private Schema withExtension(RevisionExtension extension) {
