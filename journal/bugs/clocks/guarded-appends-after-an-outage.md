@@ -33,3 +33,12 @@ The lost outcome does not have to be computed again, because the caller has rece
 The stored records are those of any guarded append, so only the log has a new command. `RecordedOutcomeTest` repeats the scenario of the former test: the plain repetition is still refused, and the recorded one gets the lost id.
 
 **Cost.** None for other appends. Each such append writes an audit record. An `update` that overwrites the key's state does so in the order of arrival, not of event time.
+
+## A recorded outcome got another decision id
+
+An independent test restored a cluster, and repeated an approval with the time from the administrator's records. The original request had no `time`, so the outcome got
+another `decision_id`, which a feed consumer would pay again. A sentence in the manual was the first remedy, and prevents nothing.
+
+The request now carries the original id, and the owner refuses it if the event would get another. The id is required, with an explicit `none` for an event that was never decided,
+so that omitting it is an error. `RecordedOutcomeTest.refusesATimeThatWouldChangeTheDecisionId` fails without the comparison. The cost is 17 bytes and one SHA-256 per such request.
+An event whose original request had no time is still stored with the time of the repetition.

@@ -98,11 +98,13 @@ class DailyLimitTest {
         runCommand("cluster start --shards 1 --schema ../examples/fraud-rules.yaml", directory)
                 .getOutput();
         Path file = Files.writeString(directory.resolve("lost.csv"), """
-                id,time,card,merchant,amount,recorded_outcome
-                above,TIME,c1,m,900000,approved
-                below,TIME,c1,m,5,daily_limit_exceeded
-                misspelled,TIME,c1,m,5,aproved
-                empty,TIME,c1,m,5,
+                id,time,card,merchant,amount,recorded_outcome,decision_id
+                above,TIME,c1,m,900000,approved,none
+                below,TIME,c1,m,5,daily_limit_exceeded,none
+                misspelled,TIME,c1,m,5,aproved,none
+                empty,TIME,c1,m,5,,none
+                other,TIME,c1,m,5,approved,6f1c1d5e-2b0a-4c57-9d0e-3a7b8c9d0e1f
+                unknown,TIME,c1,m,5,approved,
                 """.replace(
                         "TIME",
                         Instant.now()
@@ -114,7 +116,11 @@ class DailyLimitTest {
 
         assertThat(runCommand(command + " --decision authorize --json", directory)
                         .output())
-                .contains("recorded reason is not one of", "recorded_outcome is required");
+                .contains(
+                        "recorded reason is not one of",
+                        "recorded_outcome is required",
+                        "would not get decision_id",
+                        "decision_id must be");
 
         try (VelocityClient client = VelocityClient.builder()
                 .servers(new LocalCluster(directory).getServers())

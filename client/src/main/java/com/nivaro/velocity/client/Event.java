@@ -3,7 +3,9 @@ package com.nivaro.velocity.client;
 import com.nivaro.velocity.client.internal.codec.FieldValue;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.frame.RecordedOutcome;
 import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** An event to append. Immutable: each {@code with} method returns a copy. */
@@ -14,11 +16,11 @@ public final class Event {
     private final @Nullable FieldValue fields;
     private final @Nullable Guard guard;
 
-    /** The decision that guards the append. A {@code recordedReason} is empty for an approval, and null if the decision runs. */
+    /** The decision that guards the append. {@code recordedOutcome} is null if the decision runs. */
     record Guard(
             String decision,
             @Nullable FieldValue parameters,
-            @Nullable String recordedReason) {}
+            @Nullable RecordedOutcome recordedOutcome) {}
 
     private Event(String id, boolean hasTime, long timeMillis, @Nullable FieldValue fields, @Nullable Guard guard) {
         this.guard = guard;
@@ -64,7 +66,7 @@ public final class Event {
                 fields,
                 guard == null
                         ? new Guard(decision, null, null)
-                        : new Guard(decision, guard.parameters(), guard.recordedReason()));
+                        : new Guard(decision, guard.parameters(), guard.recordedOutcome()));
     }
 
     /** Sets a parameter of the decision, which must have been named. */
@@ -83,17 +85,20 @@ public final class Event {
     /**
      * Stores the event as approved by its decision, which must have been named, without a check of the decision's conditions. This
      * repeats an approval that a restore has lost. It needs the role {@code admin} on all streams.
+     *
+     * @param decisionId the id of the original outcome, or null if the cluster has never decided the event. The append is
+     *     refused if it would get another id, which a feed consumer would take for a second approval
      */
-    public Event withRecordedApproval() {
-        return withRecordedReason("");
+    public Event withRecordedApproval(@Nullable UUID decisionId) {
+        return withRecordedOutcome(new RecordedOutcome("", decisionId));
     }
 
     /** Like {@link #withRecordedApproval}, for a decline. {@code reason} must be one that the decision can give. */
-    public Event withRecordedDecline(String reason) {
+    public Event withRecordedDecline(String reason, @Nullable UUID decisionId) {
         if (reason.isEmpty()) {
             throw new VelocityException(ErrorCode.INVALID_INPUT, "the reason of a recorded decline must not be empty");
         }
-        return withRecordedReason(reason);
+        return withRecordedOutcome(new RecordedOutcome(reason, decisionId));
     }
 
     public String getId() {
@@ -119,12 +124,12 @@ public final class Event {
     }
 
     boolean hasRecordedOutcome() {
-        return guard != null && guard.recordedReason() != null;
+        return guard != null && guard.recordedOutcome() != null;
     }
 
-    private Event withRecordedReason(String reason) {
+    private Event withRecordedOutcome(RecordedOutcome outcome) {
         Guard named = requireGuard();
-        return new Event(id, hasTime, timeMillis, fields, new Guard(named.decision(), named.parameters(), reason));
+        return new Event(id, hasTime, timeMillis, fields, new Guard(named.decision(), named.parameters(), outcome));
     }
 
     private Guard requireGuard() {
@@ -141,6 +146,6 @@ public final class Event {
                 hasTime,
                 timeMillis,
                 fields,
-                new Guard(requireGuard().decision(), parameters, requireGuard().recordedReason()));
+                new Guard(requireGuard().decision(), parameters, requireGuard().recordedOutcome()));
     }
 }

@@ -17,6 +17,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.AppendAnswer;
 import com.nivaro.velocity.protocol.frame.AppendBody;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.RecordedOutcome;
 import com.nivaro.velocity.protocol.frame.RequestFlags;
 import com.nivaro.velocity.protocol.input.PlausibleTimes;
 import com.nivaro.velocity.protocol.upgrade.Feature;
@@ -52,9 +53,9 @@ final class EventCalls {
         }
         long time = event.hasTime() ? event.getTimeMillis() : AppendBody.NO_TIME;
         ByteWriter body = new ByteWriter(TYPICAL_APPEND_BYTES);
-        String recordedReason = guard == null ? null : guard.recordedReason();
-        if (recordedReason != null) {
-            AppendBody.writeRecordedReason(body, recordedReason);
+        RecordedOutcome recordedOutcome = guard == null ? null : guard.recordedOutcome();
+        if (recordedOutcome != null) {
+            recordedOutcome.write(body);
         }
         int bodyOffset = body.getSize();
         AppendBody.beginBody(body, stream.getId(), time, options.excludeCurrent(), guard != null);
@@ -87,7 +88,7 @@ final class EventCalls {
                     decision,
                     cluster.getClusterId());
         };
-        CompletableFuture<AppendResult> appended = recordedReason == null
+        CompletableFuture<AppendResult> appended = recordedOutcome == null
                 ? call.submitWrite(FrameType.APPEND, keyPartition, body, decoder)
                 : MetadataCalls.requireFeature(call, Feature.RECORDED_OUTCOMES)
                         .thenCompose(ignored ->

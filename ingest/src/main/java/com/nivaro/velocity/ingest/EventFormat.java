@@ -6,7 +6,9 @@ import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.SchemaDescriptor.Field;
 import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.frame.RecordedOutcome;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +24,10 @@ public final class EventFormat {
 
     private static final int FIRST_FIELD_COLUMN = 2;
 
-    /** The optional last column. It holds {@link #APPROVED}, or the reason of a decline. */
+    /** The first of two optional last columns. It holds {@link #APPROVED}, or the reason of a decline. */
     private static final Field OUTCOME_FIELD = new Field("recorded_outcome", FieldType.STRING, true, false);
+
+    private static final Field DECISION_ID_FIELD = new Field("decision_id", FieldType.STRING, true, false);
 
     private static final String APPROVED = "approved";
 
@@ -71,7 +75,7 @@ public final class EventFormat {
                                 new Field("time", FieldType.TIMESTAMP, false, false)),
                         Stream.concat(
                                 stream.fields().stream().filter(field -> !field.mutable()),
-                                Stream.of(OUTCOME_FIELD).filter(_ -> hasRecordedOutcomes)))
+                                Stream.of(OUTCOME_FIELD, DECISION_ID_FIELD).filter(_ -> hasRecordedOutcomes)))
                 .toArray(Field[]::new);
         columnNames = Stream.of(columns).map(Field::name).toList();
         candidateGuards = stream.decisions().stream()
@@ -125,10 +129,12 @@ public final class EventFormat {
         if (decision == null) {
             throw new IllegalArgumentException("--recorded-outcomes needs --decision");
         }
-        if (columnNames.contains(OUTCOME_FIELD.name())) {
-            throw new IllegalArgumentException(
-                    "--recorded-outcomes needs the column name '%s', which is a field of stream %s"
-                            .formatted(OUTCOME_FIELD.name(), stream.name()));
+        for (Field field : List.of(OUTCOME_FIELD, DECISION_ID_FIELD)) {
+            if (columnNames.contains(field.name())) {
+                throw new IllegalArgumentException(
+                        "--recorded-outcomes needs the column name '%s', which is a field of stream %s"
+                                .formatted(field.name(), stream.name()));
+            }
         }
         return new EventFormat(schema, stream.name(), valueFormat, decision, rejectsLateEvents, true);
     }
@@ -230,7 +236,7 @@ public final class EventFormat {
         }
         Event event =
                 values[TIME_COLUMN] instanceof Long time ? Event.withId(id).withTime(time) : Event.withId(id);
-        int endColumn = values.length - (hasRecordedOutcomes ? 1 : 0);
+        int endColumn = values.length - (hasRecordedOutcomes ? 2 : 0);
         for (int column = FIRST_FIELD_COLUMN; column < endColumn; column++) {
             event = addValue(event, columns[column].name(), values[column]);
         }
@@ -244,7 +250,10 @@ public final class EventFormat {
         if (!(values[endColumn] instanceof String outcome)) {
             throw createInputError(OUTCOME_FIELD.name() + " is required");
         }
-        return outcome.equals(APPROVED) ? event.withRecordedApproval() : event.withRecordedDecline(outcome);
+        UUID decisionId = RecordedOutcome.parseDecisionId(values[endColumn + 1] instanceof String text ? text : "");
+        return outcome.equals(APPROVED)
+                ? event.withRecordedApproval(decisionId)
+                : event.withRecordedDecline(outcome, decisionId);
     }
 
     /** {@code value} is a result of {@link ValueFormat#parseValue}. */

@@ -9,9 +9,11 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.AggregateValues;
-import com.nivaro.velocity.protocol.frame.AppendBody;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.RecordedOutcome;
+import java.util.HexFormat;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,6 +91,22 @@ class RecordedOutcomeTest {
     }
 
     @Test
+    void refusesATimeThatWouldChangeTheDecisionId() {
+        byte[] charge = requests.encodeGuardedAppend("lost", "c", null, Map.of("amount", 5L), "authorize", Map.of());
+        String lostId = append(original, charge, CHARGE_TIME).decisionId();
+        RecordedOutcome approval = new RecordedOutcome(
+                "",
+                new UUID(HexFormat.fromHexDigitsToLong(lostId, 0, 16), HexFormat.fromHexDigitsToLong(lostId, 16, 32)));
+
+        assertRefusal(
+                () -> appendWithOutcome(encodeCharge("lost", CHARGE_TIME, 5, "authorize"), approval),
+                ErrorCode.INVALID_INPUT,
+                "would not get decision_id");
+
+        assertThat(appendWithOutcome(charge, approval).decisionId()).isEqualTo(lostId);
+    }
+
+    @Test
     void refusesAnotherOutcomeForAStoredEvent() {
         byte[] charge = encodeCharge("later", RESTORE_TIME, 1, "authorize");
         assertRefusal(() -> appendWithOutcome(charge, "exceeded"), ErrorCode.IDENTITY_CONFLICT, "decision");
@@ -131,9 +149,11 @@ class RecordedOutcomeTest {
     }
 
     private Answers.Outcome appendWithOutcome(byte[] charge, String reason) {
-        byte[] body = AppendBody.writeRecordedReason(new ByteWriter(), reason)
-                .writeBytes(charge)
-                .toByteArray();
+        return appendWithOutcome(charge, new RecordedOutcome(reason, null));
+    }
+
+    private Answers.Outcome appendWithOutcome(byte[] charge, RecordedOutcome outcome) {
+        byte[] body = outcome.write(new ByteWriter()).writeBytes(charge).toByteArray();
         return readOutcome(restored.executeWrite(FrameType.APPEND_WITH_OUTCOME, body, RESTORE_TIME));
     }
 

@@ -57,7 +57,7 @@ public final class ImportCommand extends ClientCommand {
     @Option(
             names = "--recorded-outcomes",
             description =
-                    "Store each row with the outcome of --decision in its column recorded_outcome. Needs the role admin.")
+                    "Store each row with the outcome of --decision in its columns recorded_outcome and decision_id. Needs the role admin.")
     private boolean hasRecordedOutcomes;
 
     @Option(names = "--encoding", paramLabel = "CHARSET", description = "Without a byte-order mark (default: UTF-8).")

@@ -97,7 +97,8 @@ public final class DecisionBody extends DecisionRequestBody {
      * Like {@link #computeAppendDecisionId}, with {@code streamName} instead of the stream's id. A stream that a
      * backup lacks can get another id when it is added again.
      */
-    static byte[] computeNamedAppendDecisionId(String streamName, byte[] array, int start, int end, long sentTime) {
+    public static byte[] computeNamedAppendDecisionId(
+            String streamName, byte[] array, int start, int end, long sentTime) {
         ByteReader key = new ByteReader(array, start, end - start);
         RecordKeys.readStreamId(key);
         ByteWriter identity = new ByteWriter().writeByte(NAMED_APPEND_ID_PREFIX).writeString(streamName);

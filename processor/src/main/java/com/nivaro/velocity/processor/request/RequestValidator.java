@@ -16,8 +16,11 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.AppendBody;
+import com.nivaro.velocity.protocol.frame.RecordedOutcome;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 
 /**
@@ -135,7 +138,8 @@ public final class RequestValidator {
     }
 
     public PreparedWrite prepareAppendWithOutcome(ByteReader body) {
-        String reason = AppendBody.readRecordedReason(body);
+        RecordedOutcome outcome = RecordedOutcome.read(body);
+        String reason = outcome.reason();
         if (!(prepareAppend(body) instanceof PreparedGuardedAppend guarded)) {
             throw createInvalidInput("an append with a recorded outcome must name its decision");
         }
@@ -147,7 +151,23 @@ public final class RequestValidator {
             throw createInvalidInput(
                     "the recorded reason is not one of decision %s, which has %s".formatted(decision.name(), reasons));
         }
+        if (outcome.decisionId() != null && !outcome.decisionId().equals(computeDecisionId(guarded.append()))) {
+            throw createInvalidInput(
+                    ("the event would not get decision_id=%s; give the id, key and time of the original request,"
+                                    + " and no time if that had none")
+                            .formatted(outcome.decisionId()));
+        }
         return new PreparedGuardedAppend(guarded.append(), guarded.body(), reason, components.progress(), availability);
+    }
+
+    private UUID computeDecisionId(PreparedAppend append) {
+        byte[] key = append.recordKey();
+        StreamDefinition stream = append.stream();
+        ByteBuffer id = ByteBuffer.wrap(
+                components.getSchema().hasNamedDecisionIds(stream.id())
+                        ? DecisionBody.computeNamedAppendDecisionId(stream.name(), key, 0, key.length, append.time())
+                        : DecisionBody.computeAppendDecisionId(key, 0, key.length, append.time()));
+        return new UUID(id.getLong(), id.getLong());
     }
 
     /** Reads an event's id and primary key, and returns its record key. */

@@ -37,15 +37,6 @@ public final class AppendBody {
                         | (hasDecision ? RequestFlags.HAS_DECISION : 0));
     }
 
-    /** Writes what precedes the body in an {@code APPEND_WITH_OUTCOME}. {@code reason} is empty for an approval. */
-    public static ByteWriter writeRecordedReason(ByteWriter body, String reason) {
-        return body.writeString(reason);
-    }
-
-    public static String readRecordedReason(ByteReader body) {
-        return body.readString();
-    }
-
     public static ByteWriter writeTime(ByteWriter body, long time) {
         return time == NO_TIME ? body : body.writeVarLong(time);
     }

@@ -49,7 +49,7 @@ public final class UnroutedRequest {
         if (type.getKind() == FrameType.Kind.READ) {
             copyReadBounds(input);
         } else if (type == FrameType.APPEND_WITH_OUTCOME) {
-            AppendBody.writeRecordedReason(body, AppendBody.readRecordedReason(input));
+            RecordedOutcome.read(input).write(body);
         }
         this.replacer = replacer;
         int streamId = new ByteReader(input.getArray(), input.getOffset(), input.getRemaining()).readVarInt();

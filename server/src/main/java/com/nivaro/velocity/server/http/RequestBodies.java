@@ -4,9 +4,11 @@ import com.nivaro.velocity.client.AppendOptions;
 import com.nivaro.velocity.client.DecisionRequest;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.frame.RecordedOutcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -37,14 +39,15 @@ final class RequestBodies {
 
     static Append readAppend(StrictJsonReader json) {
         Map<String, Object> members = json.readObject("event", name -> switch (name) {
-            case "id", "decision", "outcome", "reason" -> json.readString(name);
+            case "id", "decision", "outcome", "reason", "decision_id" -> json.readString(name);
             case "time" -> json.readLong(name);
             case "fields", "parameters" -> json.readObject(name, json::readScalar);
             case "include" -> json.readArray(name, MAX_INCLUDE_COUNT, () -> json.readString("include[]"));
             case "exclude_current" -> json.readBoolean(name);
             default ->
                 throw createUnknownMemberError(
-                        name, "id, time, fields, include, exclude_current, decision, parameters, outcome, reason");
+                        name,
+                        "id, time, fields, include, exclude_current, decision, parameters, outcome, reason, decision_id");
         });
         Event event = Event.withId(getString(members, "id"));
         if (members.get("time") instanceof Long time) {
@@ -141,13 +144,20 @@ final class RequestBodies {
     private static Event addRecordedOutcome(Event event, Map<String, Object> members) {
         Object outcome = members.get("outcome");
         if ("declined".equals(outcome)) {
-            return event.withRecordedDecline(getString(members, "reason"));
+            return event.withRecordedDecline(getString(members, "reason"), getDecisionId(members));
         }
         if (members.get("reason") != null || (outcome != null && !outcome.equals("approved"))) {
             throw StrictJsonReader.createInputError(
                     "member 'outcome' must be approved without a reason, or declined with one");
         }
-        return outcome == null ? event : event.withRecordedApproval();
+        if (outcome == null && members.get("decision_id") != null) {
+            throw StrictJsonReader.createInputError("member 'decision_id' needs the member 'outcome'");
+        }
+        return outcome == null ? event : event.withRecordedApproval(getDecisionId(members));
+    }
+
+    private static @Nullable UUID getDecisionId(Map<String, Object> members) {
+        return RecordedOutcome.parseDecisionId(getString(members, "decision_id"));
     }
 
     private static String getString(Map<String, Object> members, String name) {

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,7 +73,7 @@ class RecordedOutcomeApiTest {
         cluster.startAllNodes();
         try (VelocityClient allowed = connectClient(admin);
                 VelocityClient refused = connectClient(streamAdmin)) {
-            Event approval = createCharge("a", 500).withRecordedApproval();
+            Event approval = createCharge("a", 500).withRecordedApproval(null);
             assertThatThrownBy(() -> refused.append(STREAM, approval))
                     .hasFieldOrPropertyWithValue("code", ErrorCode.FORBIDDEN);
             assertThat(allowed.append(STREAM, approval).decision())
@@ -81,18 +82,27 @@ class RecordedOutcomeApiTest {
             assertThat(refused.append(STREAM, createCharge("a", 500)).decision())
                     .extracting("approved", "replayed")
                     .containsExactly(true, true);
-            assertThat(allowed.append(STREAM, createCharge("b", 5).withRecordedDecline("exceeded"))
+            assertThat(allowed.append(STREAM, createCharge("b", 5).withRecordedDecline("exceeded", null))
                             .decision())
                     .extracting("reason", "values")
                     .containsExactly("exceeded", Map.of("declined", true));
 
-            String decline = "'outcome':'declined','reason':'exceeded'";
+            String decline = "'outcome':'declined','reason':'exceeded','decision_id':'none'";
             sendCharge(streamAdmin, "c", decline).requireProblem(403, "forbidden", "admin");
             sendCharge(admin, "c", "'outcome':'declined'").requireProblem(400, "invalid_input", "reason");
             sendCharge(admin, "c", "'reason':'exceeded'").requireProblem(400, "invalid_input", "outcome");
             sendCharge(admin, "c", "'outcome':'yes'").requireProblem(400, "invalid_input", "outcome");
             sendCharge(admin, "c", decline).requireOk();
-            sendCharge(admin, "c", "'outcome':'approved'").requireProblem(422, "identity_conflict", "decision");
+            sendCharge(admin, "c", "'outcome':'approved','decision_id':'none'")
+                    .requireProblem(422, "identity_conflict", "decision");
+            UUID decisionId =
+                    refused.append(STREAM, createCharge("d", 5)).decision().decisionId();
+            String original = "'outcome':'approved','decision_id':'%s'".formatted(decisionId);
+            sendCharge(admin, "d", original).requireOk();
+            sendCharge(admin, "e", original).requireProblem(400, "invalid_input", "would not get decision_id");
+            sendCharge(admin, "e", "'outcome':'approved'").requireProblem(400, "invalid_input", "decision_id");
+            assertThatThrownBy(() -> allowed.append(STREAM, createCharge("e", 5).withRecordedApproval(decisionId)))
+                    .hasMessageContaining("would not get decision_id");
             assertThat(refused.append(STREAM, createCharge("c", 5)).decision())
                     .extracting("reason", "replayed")
                     .containsExactly("exceeded", true);
@@ -105,7 +115,7 @@ class RecordedOutcomeApiTest {
         cluster.startAllNodes();
         try (VelocityClient client = connectClient(admin)) {
             assertThatThrownBy(
-                            () -> client.append(STREAM, createCharge("a", 500).withRecordedApproval()))
+                            () -> client.append(STREAM, createCharge("a", 500).withRecordedApproval(null)))
                     .hasFieldOrPropertyWithValue("code", ErrorCode.INCOMPATIBLE)
                     .hasMessageContaining("upgrade finalize");
             assertThat(client.append(STREAM, createCharge("a", 500)).decision())

@@ -8,6 +8,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.frame.AppendBody;
 import com.nivaro.velocity.protocol.frame.ClockFrames;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.RecordedOutcome;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -49,7 +50,7 @@ final class TimeRefusals {
         }
         ByteReader body = new ByteReader(request.body, 0, request.bodyLength);
         if (request.type == FrameType.APPEND_WITH_OUTCOME) {
-            AppendBody.readRecordedReason(body);
+            RecordedOutcome.read(body);
         } else if (request.type != FrameType.APPEND) {
             return 0;
         }
