@@ -23,3 +23,21 @@ Every run was valid, held the limit and had no violation. The audit took 10 to 1
 
 Latency is unchanged. The medians of CPU time are 26.4 and 28.0 µs, and the new one lies inside the old range, but the first run of `1a408f6f` also had a merge of 1.9 µs that no other run had.
 In the other two pairs the shards took 1.8 and 2.3 µs more. Two runs of `1a408f6f` had one stall of 80 to 94 ms without a slow fsync or steal; its cause is not known, so its absence from the new runs is no claim.
+
+[A profile](shard-cpu-after-the-fixes.md) at lower rates found about 1% more, and no single cause.
+
+## Faults
+
+The same method with nodes of `1a408f6f` and `32cd5c36`, and `--duration 130s --faults pause=1s,zone-cut-nodes-only --fault-count 7`. The time sufficed for seven pauses and six cuts per run.
+Each cell has the median and the worst.
+
+| Nodes | Pause: gap ms | Late | Cut: gap ms | Late | Steal |
+|---|---|---|---|---|---|
+| `1a408f6f` | No result: the host was disturbed, and the run exceeded its 270 s | | | | |
+| `32cd5c36`, invalid | 129, 159 | 21,102; 76,179 | 129, 194 | 20,435; 26,309 | 0.31% |
+| `1a408f6f` | 95, 100 | 18,279; 24,355 | 104, 110 | 12,741; 22,402 | 0.02% |
+| `32cd5c36` | 97, 120 | 17,745; 22,494 | 106, 118 | 12,568; 13,846 | 0.02% |
+| `1a408f6f` | 94, 133 | 18,365; 22,370 | 105, 162 | 12,903; 18,145 | 0.02% |
+| `32cd5c36` | 92, 123 | 18,394; 29,750 | 110, 124 | 13,096; 14,497 | 0.02% |
+
+No completed run had an error, a needless election or a violation. The two builds do not differ. A run has about 120 s of preload, start and audit, and a fault takes about 9 s.
