@@ -25,10 +25,11 @@ Only the last was built.
 
 ## Runs
 
-All on 32 vCPUs, beside other builds and clusters.
+All on 32 vCPUs, and all but the last beside other builds and clusters.
 
 | Schedule | Load average | `.ci/run` | Result |
 |---|---|---|---|
 | No recorded durations, so all of `cli` was one job; 10 jobs at a time | 25 to 35 | 15.6 min | Two tests needed an address outside the loopback range, which the namespace now has |
 | Recorded durations, 8 jobs at a time | About 85 | 10.2 min | It found a real defect: a busy node halted |
 | The same | Up to 130 | 14.2 min | `MetricsTest` assumed that no append is redirected. It was wrong, and now accounts for refusals |
+| The same | Idle apart from one build | 8.9 min | 3,122 tests passed |
