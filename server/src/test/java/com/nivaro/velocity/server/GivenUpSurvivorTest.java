@@ -10,10 +10,13 @@ import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.wal.EntryFile;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
@@ -89,10 +92,11 @@ final class GivenUpSurvivorTest {
                         .hasMessageContaining("nodes [3] are running or starting");
                 LOST_NODE_IDS.forEach(client::acceptDataLoss);
             } finally {
-                try (var _ = Files.newOutputStream(manifest)) {
-                    Files.delete(manifest);
-                    Files.createFile(manifest);
-                }
+                // The pipe is replaced before it is opened, because the recovery then moves the manifest.
+                Path pipe = Files.createLink(directory.resolve("pipe"), manifest);
+                Files.move(Files.createFile(directory.resolve("empty")), manifest, StandardCopyOption.ATOMIC_MOVE);
+                FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE)
+                        .close();
             }
             start.get();
         }
