@@ -124,6 +124,12 @@ public final class BenchmarkCommand implements Callable<Integer> {
         List<BenchmarkFault.Kind> faultKinds = faultPlan == null
                 ? List.of()
                 : faultPlan.faults().stream().map(BenchmarkFault::kind).toList();
+        int nodeCount = Objects.requireNonNullElse(shape.getSettings().nodeCount(), ClusterLayout.ZONE_COUNT);
+        if (nodeCount <= ClusterLayout.ZONE_COUNT
+                && faultKinds.stream().anyMatch(BenchmarkFault.Kind::resizesCluster)) {
+            throw new IllegalArgumentException(
+                    "a resize first removes one node per zone, so it needs --nodes 6 or more");
+        }
         List<Workload> workloads = loadWorkloads();
         if (workloads.size() > 1 && workloads.getFirst().preload()) {
             throw new IllegalArgumentException("a preload fills the window for one rate, but --rates has " + rates);

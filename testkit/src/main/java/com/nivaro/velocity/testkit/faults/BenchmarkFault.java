@@ -35,6 +35,10 @@ public record BenchmarkFault(String name, Kind kind, Duration minDuration, Durat
         NONE(Scope.NO_NODE, 2000, 2000),
         KILL(Scope.NODE, 500, 500),
         RESTART(Scope.NODE, 500, 500),
+        WIPE(Scope.NODE, 500, 500),
+        RESIZE(Scope.NO_NODE, 1, 1),
+        RESIZE_PAUSE(Scope.NODE, 1000, 1000),
+        RESIZE_KILL(Scope.NODE, 500, 500),
         PAUSE(Scope.NODE, 30, 10_000),
         ZONE_CUT(Scope.ZONE, 1000, 1000),
         ZONE_CUT_NODES_ONLY(Scope.ZONE, 1000, 1000),
@@ -67,8 +71,12 @@ public record BenchmarkFault(String name, Kind kind, Duration minDuration, Durat
             return this == SLOW_DISK || this == DISK_STALL;
         }
 
+        public boolean resizesCluster() {
+            return this == RESIZE || this == RESIZE_PAUSE || this == RESIZE_KILL;
+        }
+
         boolean stopsNode() {
-            return this == KILL || this == RESTART;
+            return this == KILL || this == RESTART || this == WIPE || this == RESIZE_KILL;
         }
     }
 
@@ -107,8 +115,8 @@ public record BenchmarkFault(String name, Kind kind, Duration minDuration, Durat
     Injection injectFault(FaultTarget node, Duration duration, double pauseShare) throws IOException {
         FaultTarget target = node.withHoldTime(duration);
         return switch (kind) {
-            case NONE -> Injection.createHit("no fault " + target.holdFault());
-            case KILL -> {
+            case NONE, RESIZE -> Injection.createHit("no fault " + target.holdFault());
+            case KILL, RESIZE_KILL -> {
                 target.supervisor().killNode(target.getNodeId());
                 yield Injection.createHit("down " + target.holdFault());
             }
@@ -116,7 +124,13 @@ public record BenchmarkFault(String name, Kind kind, Duration minDuration, Durat
                 target.supervisor().stopNode(target.getNodeId());
                 yield Injection.createHit("down " + target.holdFault());
             }
-            case PAUSE -> ProcessFaults.pauseNode(target);
+            case WIPE -> {
+                target.supervisor().stopNode(target.getNodeId());
+                target.getCluster().deleteMarker(target.getNodeId());
+                target.getCluster().wipeData(target.getNodeId());
+                yield Injection.createHit("emptied, down " + target.holdFault());
+            }
+            case PAUSE, RESIZE_PAUSE -> ProcessFaults.pauseNode(target);
             case ZONE_CUT -> NetworkFaults.cutZoneWithClients(target);
             case ZONE_CUT_NODES_ONLY -> NetworkFaults.cutZoneWithoutClients(target);
             case ONE_WAY_CUT ->

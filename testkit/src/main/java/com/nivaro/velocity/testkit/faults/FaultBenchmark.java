@@ -36,6 +36,9 @@ public final class FaultBenchmark {
     /** A cluster that is late even without a fault still gets its next fault after this many settling times. */
     private static final int MAX_SETTLING_COUNT = 10;
 
+    /** A partition moves in each zone, each time possibly from its owner, and then goes to its preferred owner. */
+    private static final int MAX_ELECTIONS_PER_RESIZE = 4;
+
     /**
      * What to inject.
      *
@@ -87,7 +90,13 @@ public final class FaultBenchmark {
                     FaultTarget target = new FaultTarget(
                             supervisor, probe, nodes.get((round + index) % nodes.size()), random.split());
                     beforeFault.run();
-                    runFault(plan.faults().get(index), durations.get(index).get(round), target);
+                    BenchmarkFault fault = plan.faults().get(index);
+                    Duration duration = durations.get(index).get(round);
+                    if (fault.kind().resizesCluster()) {
+                        resizeCluster(fault, duration, target);
+                    } else {
+                        runFault(fault, duration, target);
+                    }
                 }
             }
             supervisor.requireNoDivergence();
@@ -124,6 +133,47 @@ public final class FaultBenchmark {
             period.finishPeriod(fault.name() + " return", "started", waitUntilSettled(target.probe()), 1);
         } else {
             period.finishPeriod(fault.name(), injection.description(), waitUntilSettled(target.probe()), 2);
+        }
+    }
+
+    /** Drains and removes the last node of each zone, and then adds new nodes, which get the same CPUs. */
+    private void resizeCluster(BenchmarkFault fault, Duration duration, FaultTarget anyTarget)
+            throws IOException, InterruptedException, TrafficEndedException {
+        List<String> zones = supervisor.getCluster().getZones();
+        List<LocalNode> nodes = supervisor.getCluster().getNodes();
+        int keptCount = nodes.size() - zones.size();
+        FaultTarget target = anyTarget.withNode(nodes.get(nodes.indexOf(anyTarget.node()) % keptCount));
+        List<Integer> drainedNodeIds = nodes.subList(keptCount, nodes.size()).stream()
+                .map(LocalNode::id)
+                .toList();
+        changeNodes(fault, duration, target, "shrink", () -> new NodeChange(target, List.of(), drainedNodeIds));
+        changeNodes(fault, duration, target, "grow", () -> new NodeChange(target, zones, List.of()));
+    }
+
+    /** A pause or a kill during the moves is a row of its own, so that the row {@code step} shows the rest. */
+    private void changeNodes(
+            BenchmarkFault fault, Duration duration, FaultTarget target, String step, Supplier<NodeChange> starter)
+            throws IOException, InterruptedException, TrafficEndedException {
+        String name = fault.name() + " " + step;
+        ClusterStatus before = target.probe().getStatus();
+        Set<Integer> partitions = before.partitions().stream()
+                .map(ClusterStatus.Partition::partition)
+                .collect(Collectors.toSet());
+        Period period = new Period(target, before, partitions, awaitTick());
+        run.finishInterval();
+        try (NodeChange change = starter.get()) {
+            if (fault.kind() != BenchmarkFault.Kind.RESIZE) {
+                change.waitUntilStarted(supervisor);
+                period = period.finishPeriod(name, "before the fault", 0, MAX_ELECTIONS_PER_RESIZE);
+                Polling.sleep(LEAD_TIME);
+                String description =
+                        fault.injectFault(target, duration, plan.pauseShare()).description()
+                                + (change.isRunning() ? "" : ", after the last move");
+                period = period.finishPeriod(fault.name(), description, waitUntilLatencyRecovers(), 2);
+                supervisor.startNode(target.getNodeId());
+            }
+            String description = change.finishOperation();
+            period.finishPeriod(name, description, waitUntilSettled(target.probe()), MAX_ELECTIONS_PER_RESIZE);
         }
     }
 

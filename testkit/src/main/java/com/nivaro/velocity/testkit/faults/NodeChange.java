@@ -9,7 +9,7 @@ import com.nivaro.velocity.testkit.cluster.LocalNode;
 import java.time.Duration;
 import java.util.List;
 
-/** Adds a node, drains and removes one, or does both. */
+/** Adds nodes, drains and removes nodes, or does both. */
 final class NodeChange implements Operation {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
@@ -23,16 +23,26 @@ final class NodeChange implements Operation {
 
     /** Starts the moves. A new node joins the zone of the target, and the target is the one that is drained. */
     NodeChange(FaultTarget target, boolean addsNode, boolean drainsNode) {
+        this(
+                target,
+                addsNode ? List.of(target.node().zone()) : List.of(),
+                drainsNode ? List.of(target.getNodeId()) : List.of());
+    }
+
+    /** Starts the moves, with one new node in each of {@code addedZones}. */
+    NodeChange(FaultTarget target, List<String> addedZones, List<Integer> drainedNodeIds) {
         supervisor = target.supervisor();
         probe = target.probe();
         client = target.getCluster().connectClient(REQUEST_TIMEOUT);
         scaler = new ClusterScaler(client, target.getCluster(), _ -> {});
-        drainedNodeIds = drainsNode ? List.of(target.getNodeId()) : List.of();
-        planned = addsNode
-                ? scaler.startLocalNodes(List.of(target.node().zone()), drainedNodeIds)
-                : scaler.submitRebalance(List.of(), drainedNodeIds);
-        addedNodeIds =
-                addsNode ? List.of(target.getCluster().getNodes().getLast().id()) : List.of();
+        this.drainedNodeIds = drainedNodeIds;
+        planned = addedZones.isEmpty()
+                ? scaler.submitRebalance(List.of(), drainedNodeIds)
+                : scaler.startLocalNodes(addedZones, drainedNodeIds);
+        List<LocalNode> nodes = target.getCluster().getNodes();
+        addedNodeIds = nodes.subList(nodes.size() - addedZones.size(), nodes.size()).stream()
+                .map(LocalNode::id)
+                .toList();
         addedNodeIds.forEach(supervisor::startNode);
     }
 
