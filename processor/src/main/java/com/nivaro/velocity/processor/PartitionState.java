@@ -88,7 +88,11 @@ public final class PartitionState implements AutoCloseable {
 
     /** Restores the window inputs of one chunk of the restored checkpoint or of an earlier one. */
     public void replayWindowChunk(byte[] chunk) {
-        applier.replayInputs(WindowInputLog.openChunk(chunk));
+        if (chunk.length > 0 && chunk[0] == WindowInputLog.RECENT_VALUES_CHUNK) {
+            components.windows().getRecentValues().restoreBlock(chunk, getLogTime());
+        } else {
+            applier.replayInputs(WindowInputLog.openChunk(chunk));
+        }
     }
 
     /**
@@ -343,6 +347,7 @@ public final class PartitionState implements AutoCloseable {
     /** Freezes the changes since the previous checkpoint, which must have completed. */
     public CheckpointCut beginCheckpoint() {
         RecordGeneration records = components.records().freezeGeneration();
+        components.windows().getRecentValues().sealBlock();
         long windowExpiryTime = components.inputLog().getExpiryTime();
         List<byte[]> windowChunks = components.inputLog().freezeChunks();
         return new CheckpointCut(

@@ -35,6 +35,7 @@ public final class AggregateResults {
     private final TableClock[] allClocks;
     private final Coverage[] allCoverages;
     private final KeyDefinition key;
+    private final ByteWriter verbatimValue = new ByteWriter();
 
     public AggregateResults(KeyDefinition key, ColumnStore columns) {
         this.key = key;
@@ -94,24 +95,19 @@ public final class AggregateResults {
         answer.writeVarLong(aggregates.length);
         boolean areAllComplete = areAllComplete(columns.getResultTime());
         for (int index = 0; index < aggregates.length; index++) {
-            AggregateDefinition aggregate = aggregates[index];
-            if (aggregate == null) {
-                AggregateValues.writeDropped(answer);
-                continue;
-            }
-            if (!areAllComplete && !isComplete(index, columns.getResultTime())) {
-                AggregateValues.writeIncompleteMark(answer);
-                if (coveragesByAggregate[index].length > 0 && !coversOneSetOfEvents(index)) {
-                    writeValueOfNoEvents(aggregate.function(), answer);
-                    continue;
-                }
-            }
-            int column = columnByAggregate[index];
-            AggregateFunction function = aggregate.function();
-            if (function == AggregateFunction.COUNT || function == AggregateFunction.SUM) {
-                AggregateValues.writeInteger(answer, columns.getLowResult(column), columns.getHighResult(column));
-            } else {
-                writeOtherValue(aggregate, index, answer);
+            writeValue(index, areAllComplete, answer);
+        }
+    }
+
+    /** Writes what {@link CompactValues#expandValues} turns into the bytes of {@link #writeValues}. */
+    void writeCompactValues(ByteWriter writer) {
+        writer.writeVarLong(aggregates.length);
+        boolean areAllComplete = areAllComplete(columns.getResultTime());
+        for (int index = 0; index < aggregates.length; index++) {
+            if (!areAllComplete || !tryWriteCompactValue(index, writer)) {
+                verbatimValue.clear();
+                writeValue(index, areAllComplete, verbatimValue);
+                CompactValues.writeVerbatim(verbatimValue, writer);
             }
         }
     }
@@ -198,6 +194,57 @@ public final class AggregateResults {
         Coverage first = columns.findCoverage(columnByAggregate[index]);
         Coverage last = columns.findCoverage(lastColumnByAggregate[index]);
         return first != null && last != null && first.hasSameEvents(last) && !first.isDamaged() && !last.isDamaged();
+    }
+
+    private void writeValue(int index, boolean areAllComplete, ByteWriter answer) {
+        AggregateDefinition aggregate = aggregates[index];
+        if (aggregate == null) {
+            AggregateValues.writeDropped(answer);
+            return;
+        }
+        if (!areAllComplete && !isComplete(index, columns.getResultTime())) {
+            AggregateValues.writeIncompleteMark(answer);
+            if (coveragesByAggregate[index].length > 0 && !coversOneSetOfEvents(index)) {
+                writeValueOfNoEvents(aggregate.function(), answer);
+                return;
+            }
+        }
+        int column = columnByAggregate[index];
+        AggregateFunction function = aggregate.function();
+        if (function == AggregateFunction.COUNT || function == AggregateFunction.SUM) {
+            AggregateValues.writeInteger(answer, columns.getLowResult(column), columns.getHighResult(column));
+        } else {
+            writeOtherValue(aggregate, index, answer);
+        }
+    }
+
+    /** Writes a complete value if it is a small integer or an average. */
+    private boolean tryWriteCompactValue(int index, ByteWriter writer) {
+        AggregateDefinition aggregate = aggregates[index];
+        if (aggregate == null) {
+            return false;
+        }
+        long low = columns.getLowResult(columnByAggregate[index]);
+        long high = columns.getHighResult(columnByAggregate[index]);
+        boolean isInteger;
+        switch (aggregate.function()) {
+            case AVG -> {
+                long count = columns.getLowResult(lastColumnByAggregate[index]);
+                boolean fits = high == low >> 63 && count != 0 && CompactValues.isPayload(count);
+                if (fits) {
+                    CompactValues.writeAverage(low, count, writer);
+                }
+                return fits;
+            }
+            case COUNT, SUM -> isInteger = high == 0;
+            case COUNT_DISTINCT -> isInteger = low <= aggregate.cap();
+            default -> isInteger = high != 0 && aggregate.getValueClass() == Long.class;
+        }
+        if (!isInteger || !CompactValues.isPayload(low)) {
+            return false;
+        }
+        CompactValues.writeInteger(low, columns.getResultTime(), writer);
+        return true;
     }
 
     private static void writeValueOfNoEvents(AggregateFunction function, ByteWriter answer) {

@@ -38,6 +38,7 @@ public final class PartitionWindows implements AutoCloseable {
     private final int partitionCount;
     private final long hashSeed;
     private final WindowInputLog inputLog;
+    private final RecentValues recentValues;
     private final ByteReader content = new ByteReader();
     private final EvaluationRules rules = new EvaluationRules(this);
     private final LongPredicate hadActiveRulesAt = rules::wasActiveAt;
@@ -74,6 +75,7 @@ public final class PartitionWindows implements AutoCloseable {
         this.partitionCount = partitionCount;
         this.hashSeed = hashSeed;
         this.inputLog = inputLog;
+        recentValues = new RecentValues(inputLog);
         snapshots = new WindowSnapshots(List.of(), inputLog);
         changeSchema(0, schema);
     }
@@ -123,6 +125,10 @@ public final class PartitionWindows implements AutoCloseable {
                         .mapToInt(layout -> Objects.requireNonNull(indexByWindows.get(layout)))
                         .toArray())
                 .toArray(int[][]::new);
+    }
+
+    public RecentValues getRecentValues() {
+        return recentValues;
     }
 
     public EvaluationRules getRules() {
@@ -384,6 +390,7 @@ public final class PartitionWindows implements AutoCloseable {
 
     public boolean sweep(long logTime) {
         boolean isBehind = snapshots.writeSlice(logTime);
+        isBehind |= recentValues.sweep(logTime);
         for (KeyWindows keyWindows : currentWindows) {
             isBehind |= keyWindows.getColumns().getStore().sweep(logTime);
         }
@@ -400,6 +407,7 @@ public final class PartitionWindows implements AutoCloseable {
 
     @Override
     public void close() {
+        recentValues.close();
         for (KeyWindows keyWindows : currentWindows) {
             keyWindows.close();
         }

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class WindowInputLog implements AutoCloseable {
     public static final int BASE_TIME_MARK = 0;
 
+    /** From feature level 3, the first byte of a chunk that is a block of {@link RecentValues}. */
+    public static final int RECENT_VALUES_CHUNK = 4;
+
     private static final int VERSION = 3;
     private static final byte[] CHUNK_HEADER = {VERSION};
 
@@ -92,6 +95,15 @@ public final class WindowInputLog implements AutoCloseable {
         inputBytes += length;
         totalBytes += length;
         expiryTime = Math.max(expiryTime, inputExpiryTime);
+    }
+
+    /** Adds a whole chunk that has no inputs. */
+    void addChunk(ByteWriter chunk, long chunkExpiryTime) {
+        chunks.endChunk();
+        chunks.appendBytes(chunk.getArray(), 0, chunk.getSize());
+        chunks.endChunk();
+        inputBytes += chunk.getSize();
+        expiryTime = Math.max(expiryTime, chunkExpiryTime);
     }
 
     public void recordRewind() {
