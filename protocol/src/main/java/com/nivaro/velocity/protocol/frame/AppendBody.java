@@ -75,6 +75,17 @@ public final class AppendBody {
         return this;
     }
 
+    /** Returns whether {@code body}, which is not advanced, has one of the {@link RequestFlags}. A truncated one has none. */
+    public static boolean hasFlag(ByteReader body, int flag) {
+        byte[] array = body.getArray();
+        int end = body.getOffset() + body.getRemaining();
+        int offset = body.getOffset();
+        while (offset < end && array[offset] < 0) {
+            offset++;
+        }
+        return offset + 1 < end && (array[offset + 1] & flag) != 0;
+    }
+
     public int getStreamId() {
         return streamId;
     }

@@ -20,42 +20,58 @@ public enum FrameType {
     LAYOUT_CHANGED(47),
     SCHEMA_CHANGED(85),
 
-    APPEND(10, Kind.FORWARDED_WRITE, Target.KEY, Effect.CHANGE, Access.APPEND_TO_STREAM),
+    APPEND(10, Kind.FORWARDED_WRITE, Target.KEY, Effect.CHANGE, Clock.REQUIRED_FOR_GUARD, Access.APPEND_TO_STREAM),
     APPEND_WITH_OUTCOME(
-            15, Kind.FORWARDED_WRITE, Target.KEY, Effect.CHANGE, Access.ADMINISTER_CLUSTER, Feature.RECORDED_OUTCOMES),
-    BIND(11, Kind.FORWARDED_WRITE, Target.KEY, Effect.NONE, Access.DECIDE_ON_STREAM),
-    DECIDE(12, Kind.FORWARDED_WRITE, Target.KEY, Effect.CHANGE, Access.DECIDE_ON_STREAM),
-    CHECKED_DECIDE(13, Kind.FORWARDED_WRITE, Target.PARTITION, Effect.CHANGE, Access.ADMINISTER_CLUSTER),
-    FENCE_DECISIONS(14, Kind.OWNER_WRITE, Target.EVERY_PARTITION, Effect.NONE, Access.ADMINISTER_CLUSTER),
-    MARK_HISTORY(77, Kind.OWNER_WRITE, Target.EVERY_PARTITION, Effect.NONE, Access.WRITE_ANY_STREAM),
+            15,
+            Kind.FORWARDED_WRITE,
+            Target.KEY,
+            Effect.CHANGE,
+            Clock.REQUIRED,
+            Access.ADMINISTER_CLUSTER,
+            Feature.RECORDED_OUTCOMES),
+    BIND(11, Kind.FORWARDED_WRITE, Target.KEY, Effect.NONE, Clock.REQUIRED, Access.DECIDE_ON_STREAM),
+    DECIDE(12, Kind.FORWARDED_WRITE, Target.KEY, Effect.CHANGE, Clock.REQUIRED, Access.DECIDE_ON_STREAM),
+    CHECKED_DECIDE(
+            13, Kind.FORWARDED_WRITE, Target.PARTITION, Effect.CHANGE, Clock.REQUIRED, Access.ADMINISTER_CLUSTER),
+    FENCE_DECISIONS(
+            14, Kind.OWNER_WRITE, Target.EVERY_PARTITION, Effect.NONE, Clock.IGNORED, Access.ADMINISTER_CLUSTER),
+    MARK_HISTORY(77, Kind.OWNER_WRITE, Target.EVERY_PARTITION, Effect.NONE, Clock.IGNORED, Access.WRITE_ANY_STREAM),
     REPORT_LOST_POSITION(
             101,
             Kind.OWNER_WRITE,
             Target.EVERY_PARTITION,
             Effect.NONE,
+            Clock.IGNORED,
             Access.DECIDE_ON_ANY_STREAM,
             Feature.POSITION_CHECKS),
-    ACCEPT_RESTORE(76, Kind.OWNER_WRITE, Target.EVERY_PARTITION, Effect.CHANGE, Access.ADMINISTER_CLUSTER),
+    ACCEPT_RESTORE(
+            76, Kind.OWNER_WRITE, Target.EVERY_PARTITION, Effect.CHANGE, Clock.IGNORED, Access.ADMINISTER_CLUSTER),
 
-    READ_AGGREGATES(20, Kind.READ, Target.KEY, Effect.NONE, Access.READ_STREAM),
-    READ_EVENT(21, Kind.READ, Target.KEY, Effect.NONE, Access.READ_STREAM),
-    READ_STATE(65, Kind.READ, Target.KEY, Effect.NONE, Access.READ_STREAM),
+    READ_AGGREGATES(20, Kind.READ, Target.KEY, Effect.NONE, Clock.LIMITS_STALENESS, Access.READ_STREAM),
+    READ_EVENT(21, Kind.READ, Target.KEY, Effect.NONE, Clock.LIMITS_STALENESS, Access.READ_STREAM),
+    READ_STATE(65, Kind.READ, Target.KEY, Effect.NONE, Clock.LIMITS_STALENESS, Access.READ_STREAM),
     // Idempotency keys are shared by all streams, and a binding tells only that one is in use.
-    READ_BINDING(22, Kind.READ, Target.PARTITION, Effect.NONE, Access.READ_ANY_STREAM_OUTCOME),
-    READ_OUTCOME(23, Kind.READ, Target.PARTITION, Effect.NONE, Access.READ_STREAM_OUTCOME),
-    READ_OUTCOME_FEED(24, Kind.READ, Target.EVERY_PARTITION, Effect.NONE, Access.READ_STREAM),
-    READ_POSITION(100, Kind.READ, Target.EVERY_PARTITION, Effect.NONE, Access.WRITE_ANY_STREAM),
-    READ_SCHEMA_PROGRESS(86, Kind.READ, Target.EVERY_PARTITION, Effect.NONE, Access.READ_ANY_STREAM),
+    READ_BINDING(22, Kind.READ, Target.PARTITION, Effect.NONE, Clock.IGNORED, Access.READ_ANY_STREAM_OUTCOME),
+    READ_OUTCOME(23, Kind.READ, Target.PARTITION, Effect.NONE, Clock.IGNORED, Access.READ_STREAM_OUTCOME),
+    READ_OUTCOME_FEED(24, Kind.READ, Target.EVERY_PARTITION, Effect.NONE, Clock.IGNORED, Access.READ_STREAM),
+    READ_POSITION(100, Kind.READ, Target.EVERY_PARTITION, Effect.NONE, Clock.IGNORED, Access.WRITE_ANY_STREAM),
+    READ_SCHEMA_PROGRESS(86, Kind.READ, Target.EVERY_PARTITION, Effect.NONE, Clock.IGNORED, Access.READ_ANY_STREAM),
 
-    PING(30, Kind.CONTROL, Target.PARTITION, Effect.NONE, Access.AUTHENTICATED),
-    STATUS(31, Kind.CONTROL, Target.PARTITION, Effect.NONE, Access.READ_ANY_STREAM),
-    CHECKPOINT(32, Kind.CONTROL, Target.PARTITION, Effect.NONE, Access.ADMINISTER_CLUSTER),
-    ACCEPT_DATA_LOSS(33, Kind.CONTROL, Target.PARTITION, Effect.CHANGE, Access.ADMINISTER_CLUSTER),
-    CONFIRM_DISKS(34, Kind.CONTROL, Target.PARTITION, Effect.CHANGE, Access.ADMINISTER_CLUSTER),
-    BACKUP_STEP(75, Kind.CONTROL, Target.PARTITION, Effect.NONE, Access.ADMINISTER_CLUSTER),
+    PING(30, Kind.CONTROL, Target.PARTITION, Effect.NONE, Clock.IGNORED, Access.AUTHENTICATED),
+    STATUS(31, Kind.CONTROL, Target.PARTITION, Effect.NONE, Clock.IGNORED, Access.READ_ANY_STREAM),
+    CHECKPOINT(32, Kind.CONTROL, Target.PARTITION, Effect.NONE, Clock.IGNORED, Access.ADMINISTER_CLUSTER),
+    ACCEPT_DATA_LOSS(33, Kind.CONTROL, Target.PARTITION, Effect.CHANGE, Clock.IGNORED, Access.ADMINISTER_CLUSTER),
+    CONFIRM_DISKS(34, Kind.CONTROL, Target.PARTITION, Effect.CHANGE, Clock.IGNORED, Access.ADMINISTER_CLUSTER),
+    BACKUP_STEP(75, Kind.CONTROL, Target.PARTITION, Effect.NONE, Clock.REQUIRED, Access.ADMINISTER_CLUSTER),
 
-    METADATA_COMMAND(45, Kind.METADATA, Target.PARTITION, Effect.CHANGE_UNLESS_DRY_RUN, Access.ADMINISTER_CLUSTER),
-    READ_METADATA(46, Kind.METADATA, Target.PARTITION, Effect.NONE, Access.READ_ANY_STREAM);
+    METADATA_COMMAND(
+            45,
+            Kind.METADATA,
+            Target.PARTITION,
+            Effect.CHANGE_UNLESS_DRY_RUN,
+            Clock.IGNORED,
+            Access.ADMINISTER_CLUSTER),
+    READ_METADATA(46, Kind.METADATA, Target.PARTITION, Effect.NONE, Clock.IGNORED, Access.READ_ANY_STREAM);
 
     /** Which handler gets a request. One for the metadata partition always goes to {@code MetadataRequests}. */
     public enum Kind {
@@ -91,6 +107,17 @@ public enum FrameType {
         CHANGE_UNLESS_DRY_RUN
     }
 
+    /** What a node does with the request while the sender's wall clock differs from cluster time. */
+    public enum Clock {
+        IGNORED,
+        /** It refuses the request. */
+        REQUIRED,
+        /** The body is an {@link AppendBody}, which it refuses if that has a decision. */
+        REQUIRED_FOR_GUARD,
+        /** It tightens the staleness bound of the {@link ReadBounds} by the difference. */
+        LIMITS_STALENESS
+    }
+
     private static final @Nullable FrameType[] BY_CODE = new FrameType[256];
 
     static {
@@ -107,25 +134,28 @@ public enum FrameType {
     private final Kind kind;
     private final Target target;
     private final Effect effect;
+    private final Clock clock;
     private final Access access;
     private final @Nullable Feature feature;
 
     /** Defines a frame that is not a request. A node refuses it as one, and tells only an administrator why. */
     FrameType(int code) {
-        this(code, Kind.NOT_A_REQUEST, Target.PARTITION, Effect.NONE, Access.ADMINISTER_CLUSTER);
+        this(code, Kind.NOT_A_REQUEST, Target.PARTITION, Effect.NONE, Clock.IGNORED, Access.ADMINISTER_CLUSTER);
     }
 
     /** Defines a request. If {@code access} is per stream, its body has the stream's id first, after any read bounds. */
-    FrameType(int code, Kind kind, Target target, Effect effect, Access access) {
-        this(code, kind, target, effect, access, null);
+    FrameType(int code, Kind kind, Target target, Effect effect, Clock clock, Access access) {
+        this(code, kind, target, effect, clock, access, null);
     }
 
     /** Defines a request that a node refuses with {@code no_quorum} until {@code feature} is active. */
-    FrameType(int code, Kind kind, Target target, Effect effect, Access access, @Nullable Feature feature) {
+    FrameType(
+            int code, Kind kind, Target target, Effect effect, Clock clock, Access access, @Nullable Feature feature) {
         this.code = code;
         this.kind = kind;
         this.target = target;
         this.effect = effect;
+        this.clock = clock;
         this.access = access;
         this.feature = feature;
     }
@@ -150,6 +180,10 @@ public enum FrameType {
 
     public Target getTarget() {
         return target;
+    }
+
+    public Clock getClock() {
+        return clock;
     }
 
     public Access getAccess() {

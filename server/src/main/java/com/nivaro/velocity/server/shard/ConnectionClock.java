@@ -5,6 +5,7 @@ import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.AppendBody;
 import com.nivaro.velocity.protocol.frame.ClockFrames;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.RequestFlags;
@@ -62,30 +63,21 @@ final class ConnectionClock {
         if (differenceMillis == 0) {
             return body;
         }
-        FrameType type = header.getType();
-        if (needsClusterTime(type, new ByteReader(body.getArray(), body.getOffset(), body.getRemaining()))) {
+        FrameType.Clock rule = header.getType().getClock();
+        if (rule == FrameType.Clock.REQUIRED
+                || (rule == FrameType.Clock.REQUIRED_FOR_GUARD
+                        && AppendBody.hasFlag(body, RequestFlags.HAS_DECISION))) {
             VelocityException refusal = ClockDifferences.createRefusal(differenceMillis);
             Responses.writeError(
                     output.get(), header.getRequestId(), refusal.getCode(), String.valueOf(refusal.getMessage()));
             return null;
         }
-        if (type != FrameType.READ_AGGREGATES && type != FrameType.READ_EVENT && type != FrameType.READ_STATE) {
+        if (rule != FrameType.Clock.LIMITS_STALENESS) {
             return body;
         }
         ByteWriter limited =
                 new ByteWriter().writeVarLong(ClockDifferences.limitStaleness(body.readVarLong(), differenceMillis));
         return new ByteReader(
                 limited.writeBytes(body.readBytes(body.getRemaining())).toByteArray());
-    }
-
-    private static boolean needsClusterTime(FrameType type, ByteReader body) {
-        if (type == FrameType.APPEND) {
-            body.readVarInt();
-            return (body.readByte() & RequestFlags.HAS_DECISION) != 0;
-        }
-        return type == FrameType.BIND
-                || type.isDecision()
-                || type == FrameType.APPEND_WITH_OUTCOME
-                || type == FrameType.BACKUP_STEP;
     }
 }
