@@ -102,7 +102,7 @@ final class EventCalls {
     static CompletableFuture<ReadResult> readAggregates(
             Call call, StreamCodec stream, String keyName, String keyValue, ReadOptions options) {
         int keyIndex = stream.getKeyIndex(keyName);
-        if (keyIndex == 0 || !options.allowPartial()) {
+        if (!stream.isSecondaryKey(keyIndex) || !options.allowPartial()) {
             return submitAggregateRead(call, stream, keyIndex, keyValue, options);
         }
         ReadOptions complete = new ReadOptions(
@@ -118,13 +118,16 @@ final class EventCalls {
                 new ByteWriter(TYPICAL_QUERY_BYTES).writeVarLong(stream.getId()).writeVarLong(keyIndex);
         query.writeByte((options.listSources() ? RequestFlags.LIST_SOURCES : 0)
                 | (options.allowPartial() ? RequestFlags.ALLOW_PARTIAL : 0));
-        int keyOffset = query.getSize();
-        stream.writeKeyValue(query, keyIndex, keyValue);
         ClusterMetadata cluster = call.cluster();
-        int keyPartition = cluster.findPartition(query, keyOffset);
+        int keyPartition = cluster.writeKeyValue(query, stream, keyIndex, keyValue);
         boolean allowsPartial = options.allowPartial();
         return call.submitRead(
-                FrameType.READ_AGGREGATES, keyPartition, keyIndex > 0, query, options, (answer, partition, nodeId) -> {
+                FrameType.READ_AGGREGATES,
+                keyPartition,
+                stream.isSecondaryKey(keyIndex),
+                query,
+                options,
+                (answer, partition, nodeId) -> {
                     ReadHeader header = ReadHeader.read(answer, partition);
                     Aggregates aggregates =
                             Aggregates.read(answer, stream.getAggregateNames(keyIndex), stream.getHasher(), keyIndex);
@@ -147,8 +150,11 @@ final class EventCalls {
         if (keyName != null && stream.getKeyIndex(keyName) != 0) {
             throw new VelocityException(
                     ErrorCode.UNKNOWN_KEY_NAME,
-                    "key name '%s' is a secondary key; events are stored under the primary key, %s"
-                            .formatted(keyName, stream.getKeyLabel(0)));
+                    "key name '%s' is a %s key; events are stored under the primary key, %s"
+                            .formatted(
+                                    keyName,
+                                    stream.isSecondaryKey(stream.getKeyIndex(keyName)) ? "secondary" : "local",
+                                    stream.getKeyLabel(0)));
         }
         ByteWriter query = new ByteWriter().writeVarLong(stream.getId());
         FieldCodec.writeKey(query, "id", id);

@@ -146,9 +146,7 @@ public final class RequestRouter {
             throw createMissingSchemaError();
         }
         StreamCodec stream = cluster.getStream(streamName);
-        ByteWriter encodedKey = new ByteWriter();
-        stream.writeKeyValue(encodedKey, stream.getKeyIndex(keyName), keyValue);
-        return cluster.findPartition(encodedKey, 0);
+        return cluster.writeKeyValue(new ByteWriter(), stream, stream.getKeyIndex(keyName), keyValue);
     }
 
     /**

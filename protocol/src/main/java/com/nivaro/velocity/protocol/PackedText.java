@@ -113,6 +113,13 @@ public final class PackedText {
         return reader.hasRemaining() && reader.getArray()[reader.getOffset()] == (UUID_BYTES << KIND_BITS | KIND_UUID);
     }
 
+    /** Returns the end of the text that starts at {@code offset}. */
+    public static int findEnd(byte[] array, int offset) {
+        ByteReader reader = new ByteReader(array, offset, array.length - offset);
+        skip(reader);
+        return reader.getOffset();
+    }
+
     /** Advances past a text that has been validated before. */
     public static void skip(ByteReader reader) {
         reader.skipBytes(getContentSize(reader.readVarInt()));

@@ -3,6 +3,7 @@ package com.nivaro.velocity.protocol;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.codec.TaggedSections;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param lossCount rises when accepted data loss may have taken versions, whose numbers and ids are then used again
  */
 public record SchemaDescriptor(long version, List<Stream> streams, long lossCount) {
+    /** The section of the extension that describes local keys. */
+    private static final int TAG_LOCAL_KEYS = 1;
+
     public SchemaDescriptor(long version, List<Stream> streams) {
         this(version, streams, 0);
     }
@@ -82,8 +86,14 @@ public record SchemaDescriptor(long version, List<Stream> streams, long lossCoun
      * A key with aggregates. Its value is that of the fields {@code fieldIds}, of which a composite key has several.
      *
      * @param limitsValues whether an event is refused unless each of these fields is absent or has 1 to 256 bytes
+     * @param isLocal whether its first field is the primary key, whose partition stores it
      */
-    public record Key(String name, List<Integer> fieldIds, List<String> aggregateNames, boolean limitsValues) {
+    public record Key(
+            String name, List<Integer> fieldIds, List<String> aggregateNames, boolean limitsValues, boolean isLocal) {
+        public Key(String name, List<Integer> fieldIds, List<String> aggregateNames, boolean limitsValues) {
+            this(name, fieldIds, aggregateNames, limitsValues, false);
+        }
+
         public Key(String name, int fieldId, List<String> aggregateNames) {
             this(name, List.of(fieldId), aggregateNames, true);
         }
@@ -104,6 +114,7 @@ public record SchemaDescriptor(long version, List<Stream> streams, long lossCoun
         boolean keepsIdsOf(Key earlier) {
             return name.equals(earlier.name)
                     && fieldIds.equals(earlier.fieldIds)
+                    && isLocal == earlier.isLocal
                     && startsWith(aggregateNames, earlier.aggregateNames, String::equals);
         }
 
@@ -119,10 +130,20 @@ public record SchemaDescriptor(long version, List<Stream> streams, long lossCoun
         }
     }
 
-    /** A declared decision. */
-    public record Decision(String name, List<Field> parameters) {
+    /**
+     * A declared decision.
+     *
+     * @param keyIndex the key whose value a request gives: the primary key, or a local one
+     */
+    public record Decision(String name, List<Field> parameters, int keyIndex) {
+        public Decision(String name, List<Field> parameters) {
+            this(name, parameters, 0);
+        }
+
         boolean keepsIdsOf(Decision earlier) {
-            return name.equals(earlier.name) && startsWith(parameters, earlier.parameters, Field::hasSameEncoding);
+            return name.equals(earlier.name)
+                    && keyIndex == earlier.keyIndex
+                    && startsWith(parameters, earlier.parameters, Field::hasSameEncoding);
         }
 
         static Decision read(ByteReader reader) {
@@ -167,6 +188,35 @@ public record SchemaDescriptor(long version, List<Stream> streams, long lossCoun
 
         public Stream withKeySpelling(boolean newMayHaveQuotedKeys, boolean newKeepsKeySpelling) {
             return new Stream(name, fields, keys, stateFields, decisions, newMayHaveQuotedKeys, newKeepsKeySpelling);
+        }
+
+        /** Returns whether the key at {@code keyIndex} is neither the primary key nor a local one. */
+        public boolean isSecondaryKey(int keyIndex) {
+            return keyIndex > 0 && !keys.get(keyIndex).isLocal;
+        }
+
+        private void writeLocalKeys(ByteWriter writer) {
+            keys.forEach(key -> writer.writeBoolean(key.isLocal));
+            decisions.forEach(decision -> writer.writeVarLong(decision.keyIndex));
+        }
+
+        private Stream readLocalKeys(ByteReader reader) {
+            List<Key> newKeys = new ArrayList<>(keys);
+            newKeys.replaceAll(
+                    key -> new Key(key.name, key.fieldIds, key.aggregateNames, key.limitsValues, reader.readBoolean()));
+            List<Decision> newDecisions = new ArrayList<>(decisions);
+            newDecisions.replaceAll(decision -> new Decision(decision.name, decision.parameters, reader.readVarInt()));
+            if (newDecisions.stream().anyMatch(decision -> decision.keyIndex >= keys.size())) {
+                throw new MalformedDataException("a decision of stream %s has an unknown key".formatted(name));
+            }
+            return new Stream(
+                    name,
+                    fields,
+                    List.copyOf(newKeys),
+                    stateFields,
+                    List.copyOf(newDecisions),
+                    mayHaveQuotedKeys,
+                    keepsKeySpelling);
         }
 
         boolean keepsIdsOf(Stream earlier) {
@@ -253,6 +303,30 @@ public record SchemaDescriptor(long version, List<Stream> streams, long lossCoun
             }
         }
         streams.forEach(stream -> writer.writeBoolean(stream.keepsKeySpelling));
+    }
+
+    /** Writes what release 0.3.0 has no place for, if there is any, as {@link TaggedSections} at the end of a frame. */
+    public void writeExtension(ByteWriter writer) {
+        TaggedSections sections = TaggedSections.EMPTY.withSection(TAG_LOCAL_KEYS, content -> {
+            if (streams.stream().anyMatch(stream -> stream.keys.stream().anyMatch(Key::isLocal))) {
+                streams.forEach(stream -> stream.writeLocalKeys(content));
+            }
+        });
+        if (!sections.isEmpty()) {
+            sections.write(writer);
+        }
+    }
+
+    /** Returns this descriptor with the output of {@link #writeExtension}. It ignores the sections of later releases. */
+    public SchemaDescriptor readExtension(ByteReader reader) {
+        if (!reader.hasRemaining()) {
+            return this;
+        }
+        TaggedSections sections = TaggedSections.read(reader);
+        List<Stream> completeStreams = new ArrayList<>(streams);
+        sections.decodeSection(
+                TAG_LOCAL_KEYS, content -> completeStreams.replaceAll(stream -> stream.readLocalKeys(content)));
+        return new SchemaDescriptor(version, List.copyOf(completeStreams), lossCount);
     }
 
     /** Returns this descriptor with the output of {@link #writeTrailer}. */

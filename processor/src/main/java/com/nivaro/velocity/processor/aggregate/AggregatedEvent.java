@@ -1,6 +1,7 @@
 package com.nivaro.velocity.processor.aggregate;
 
 import com.nivaro.velocity.processor.definition.EventFilter;
+import com.nivaro.velocity.processor.definition.EventValue;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.expression.Evaluator;
 import com.nivaro.velocity.processor.expression.Member;
@@ -13,7 +14,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.List;
 
-/** A reusable view of what aggregates read of an event: its time, id, primary key and other fields. */
+/** A reusable view of what aggregates read of an event: its time, id, primary key, other fields and outcome. */
 public final class AggregatedEvent implements MemberValues {
     private final int primaryKeyId;
     private final ByteReader reader = new ByteReader();
@@ -25,6 +26,7 @@ public final class AggregatedEvent implements MemberValues {
     private int keyLength;
     private long time;
     private boolean wasStoredUnderRules;
+    private boolean isApproved;
 
     public AggregatedEvent(StreamDefinition stream) {
         primaryKeyId = stream.getPrimaryKey().field().id();
@@ -49,7 +51,13 @@ public final class AggregatedEvent implements MemberValues {
         keyLength = primaryKey.keyLength;
         time = eventTime;
         values = fields;
+        isApproved = true;
         return this;
+    }
+
+    /** Sets {@code outcome.approved}, which is true after {@link #wrap}. */
+    public void setApproved(boolean newIsApproved) {
+        isApproved = newIsApproved;
     }
 
     long getTime() {
@@ -66,8 +74,19 @@ public final class AggregatedEvent implements MemberValues {
         return byteCount >= 1 && byteCount <= Limits.MAX_KEY_BYTES;
     }
 
-    long getNumber(int fieldId) {
-        return values.getNumber(fieldId);
+    boolean isPresent(Column.Field field) {
+        EventValue value = field.value();
+        if (value == null) {
+            return isPresent(field.id());
+        }
+        value.evaluate(evaluator);
+        return !evaluator.hasFailed();
+    }
+
+    /** Returns 0 if {@code field} is absent. */
+    long getNumber(Column.Field field) {
+        EventValue value = field.value();
+        return value == null ? values.getNumber(field.id()) : value.isTime() ? time : value.evaluate(evaluator);
     }
 
     /** Writes a string field that is present in the {@code text} encoding. */
@@ -85,12 +104,17 @@ public final class AggregatedEvent implements MemberValues {
 
     @Override
     public Presence loadMember(Member member) {
-        return member.id() < 0 || isPresent(member.id()) ? Presence.EXACT : Presence.ABSENT;
+        return member.id() < 0 || member.variable() == Member.Variable.OUTCOME || isPresent(member.id())
+                ? Presence.EXACT
+                : Presence.ABSENT;
     }
 
     @Override
     public long getNumber(Member member) {
-        return member.id() == Member.EVENT_TIME ? time : getNumber(member.id());
+        if (member.variable() == Member.Variable.OUTCOME) {
+            return isApproved ? 1 : 0;
+        }
+        return member.id() == Member.EVENT_TIME ? time : values.getNumber(member.id());
     }
 
     @Override

@@ -3,6 +3,7 @@ package com.nivaro.velocity.processor.aggregate;
 import com.nivaro.velocity.processor.definition.AggregateDefinition;
 import com.nivaro.velocity.processor.definition.AggregateFunction;
 import com.nivaro.velocity.processor.definition.EventFilter;
+import com.nivaro.velocity.processor.definition.EventValue;
 import com.nivaro.velocity.processor.definition.FieldDefinition;
 import com.nivaro.velocity.processor.expression.Member;
 import com.nivaro.velocity.processor.expression.ValueType;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +33,27 @@ public record Column(
     /** A filter can leave little state for many inputs, so its inputs are replayed over a shorter time. */
     private static final long MAX_REPLAYED_MILLIS_WITH_CONDITION = TimeUnit.HOURS.toMillis(1);
 
-    /** The properties of a field that affect a column. */
-    record Field(int id, boolean isText, boolean mutable) {}
+    /**
+     * The properties of a field that affect a column.
+     *
+     * @param value null for a declared field; otherwise the id is {@link #COMPUTED_ID}
+     */
+    record Field(
+            int id,
+            boolean isText,
+            boolean mutable,
+            @Nullable EventValue value) {
+        static final int COMPUTED_ID = Integer.MAX_VALUE;
+
+        static @Nullable Field describeOperand(AggregateDefinition aggregate) {
+            EventValue value = aggregate.value();
+            if (value != null) {
+                return new Field(COMPUTED_ID, false, value.readsMutableField(), value);
+            }
+            FieldDefinition field = aggregate.field();
+            return field == null ? null : new Field(field.id(), field.isText(), field.mutable(), null);
+        }
+    }
 
     /** Selects the events that match {@code filter} and have {@code requiredField}, each unless it is null. */
     public record Condition(
@@ -40,7 +61,7 @@ public record Column(
         public static final Condition ALWAYS = new Condition(null, null);
 
         boolean matches(AggregatedEvent event) {
-            return (requiredField == null || event.isPresent(requiredField.id()))
+            return (requiredField == null || event.isPresent(requiredField))
                     && (filter == null || event.matches(filter));
         }
 
@@ -59,11 +80,12 @@ public record Column(
     /** Returns the sum and the count for {@code avg}, and otherwise one column. */
     public static List<Column> listColumns(AggregateDefinition aggregate) {
         FieldDefinition definition = aggregate.field();
-        Field field = definition == null ? null : new Field(definition.id(), definition.isText(), definition.mutable());
-        boolean skipsAbsentValue = aggregate.function() != AggregateFunction.SUM
-                && definition != null
-                && !definition.required()
-                && !definition.hasDefault();
+        EventValue value = aggregate.value();
+        Field field = Field.describeOperand(aggregate);
+        boolean canBeAbsent = value != null
+                ? !value.isTime()
+                : definition != null && !definition.required() && !definition.hasDefault();
+        boolean skipsAbsentValue = canBeAbsent && aggregate.function() != AggregateFunction.SUM;
         Condition condition = new Condition(aggregate.filter(), skipsAbsentValue ? field : null);
         if (aggregate.function() != AggregateFunction.AVG) {
             return List.of(new Column(aggregate.function(), field, condition, aggregate.window(), aggregate.cap()));
@@ -88,6 +110,17 @@ public record Column(
 
     boolean readsMutableField() {
         return (field != null && field.mutable()) || condition.readsMutableField();
+    }
+
+    /** Returns whether it reads only an event's identity and fields, which is all that a replay of events provides. */
+    boolean readsOnlyFields() {
+        return Stream.of(field, condition.requiredField).allMatch(operand -> operand == null || operand.value == null)
+                && (condition.filter == null
+                        || condition
+                                .filter
+                                .condition()
+                                .listMembers(Member.Variable.OUTCOME)
+                                .isEmpty());
     }
 
     /** Adds the {@link Member#id} of everything that the column reads of an event. */

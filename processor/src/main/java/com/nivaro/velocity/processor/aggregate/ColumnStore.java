@@ -219,6 +219,7 @@ public final class ColumnStore implements AutoCloseable {
      */
     public boolean isRestoredByEvents() {
         return tables.length == 0
+                && columns.stream().allMatch(Column::readsOnlyFields)
                 && columns.stream()
                         .anyMatch(column -> column.condition().equals(Column.Condition.ALWAYS)
                                 && getReplayedMillis(column) == longestReplayedMillis);

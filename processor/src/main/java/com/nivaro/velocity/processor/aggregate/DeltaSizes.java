@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.aggregate;
 
+import com.nivaro.velocity.processor.definition.AggregateDefinition;
 import com.nivaro.velocity.processor.definition.FieldDefinition;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
@@ -28,8 +29,14 @@ public record DeltaSizes(long fixedBytes, int textKeyCount, int keyFieldCount) {
         long fixedBytes = 0;
         int textKeyCount = 0;
         int keyFieldCount = 0;
-        for (KeyDefinition key : stream.keys().subList(1, stream.keys().size())) {
-            List<FieldDefinition> operands = schema.getHistory().listAggregates(key).stream()
+        for (KeyDefinition key :
+                stream.keys().stream().filter(KeyDefinition::isSecondary).toList()) {
+            List<AggregateDefinition> aggregates = schema.getHistory().listAggregates(key);
+            fixedBytes += MAX_NUMBER_BYTES
+                    * aggregates.stream()
+                            .filter(aggregate -> aggregate.value() != null)
+                            .count();
+            List<FieldDefinition> operands = aggregates.stream()
                     .map(aggregate -> aggregate.field())
                     .filter(Objects::nonNull)
                     .map(field -> stream.fields().get(field.id()))

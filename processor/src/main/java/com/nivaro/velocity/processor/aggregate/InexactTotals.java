@@ -28,7 +28,8 @@ public record InexactTotals(PartitionWindows windows) {
 
     private Stream<ColumnStore> streamStores() {
         return windows.getSchema().getStreams().stream()
-                .flatMap(stream -> windows.listWindows(stream.id()).stream().skip(1))
+                .flatMap(stream -> windows.listWindows(stream.id()).stream())
+                .filter(key -> key.getDefinition().isSecondary())
                 .map(KeyWindows::getColumns);
     }
 }

@@ -283,7 +283,7 @@ public final class KeyWindows implements AutoCloseable {
      * @return the time of its event, or else {@code baseTime}
      */
     long transcodeDelta(int kind, ByteReader delta, long baseTime, ByteWriter writer) {
-        if (key.index() == 0 || kind == KIND_SNAPSHOT || kind == KIND_RELATIVE_EVENT) {
+        if (!key.isSecondary() || kind == KIND_SNAPSHOT || kind == KIND_RELATIVE_EVENT) {
             throw new MalformedDataException("invalid delta with keyIndex=%s and kind=%s".formatted(key.index(), kind));
         }
         int start = delta.getOffset();

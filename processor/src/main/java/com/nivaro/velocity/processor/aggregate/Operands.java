@@ -7,6 +7,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -14,14 +15,14 @@ import java.util.List;
  *
  * <p>The encoding is a {@code var} with one bit per condition that holds, omitted if there are no conditions, then a
  * {@code signed} for each numeric field and a {@code text} for each string field that a column reads, each by rising
- * field id. An absent field is 0 or empty.
+ * field id. Computed values follow the numeric fields, in the order of their columns. An absent field is 0 or empty.
  */
 final class Operands {
     private static final int MAX_TEXT_BYTES = Limits.MAX_EVENT_BYTES;
 
     private final Condition[] conditions;
-    private final int[] numberFieldIds;
-    private final int[] textFieldIds;
+    private final Column.Field[] numberFields;
+    private final Column.Field[] textFields;
 
     /** For each column, an index in {@link #numbers} or in {@link #textOffsets}. */
     private final int[] operandByColumn;
@@ -48,17 +49,17 @@ final class Operands {
                 .distinct()
                 .toList();
         conditions = distinctConditions.toArray(Condition[]::new);
-        numberFieldIds = listFieldIds(columns, false);
-        textFieldIds = listFieldIds(columns, true);
+        numberFields = listFields(columns, false);
+        textFields = listFields(columns, true);
         operandByColumn = columns.stream().mapToInt(this::findOperand).toArray();
         conditionBitByColumn = columns.stream()
                 .mapToInt(column -> distinctConditions.indexOf(column.condition()))
                 .mapToLong(index -> index < 0 ? 0 : 1L << index)
                 .toArray();
         hasUnconditionalColumn = Arrays.stream(conditionBitByColumn).anyMatch(bit -> bit == 0);
-        numbers = new long[numberFieldIds.length + 1];
-        numbers[numberFieldIds.length] = 1;
-        textOffsets = new int[textFieldIds.length + 1];
+        numbers = new long[numberFields.length + 1];
+        numbers[numberFields.length] = 1;
+        textOffsets = new int[textFields.length + 1];
     }
 
     void loadEvent(AggregatedEvent event) {
@@ -66,13 +67,13 @@ final class Operands {
         for (int index = 0; index < conditions.length; index++) {
             failedConditionBits |= conditions[index].matches(event) ? 0 : 1L << index;
         }
-        for (int index = 0; index < numberFieldIds.length; index++) {
-            numbers[index] = event.getNumber(numberFieldIds[index]);
+        for (int index = 0; index < numberFields.length; index++) {
+            numbers[index] = event.getNumber(numberFields[index]);
         }
         texts.clear();
-        for (int index = 0; index < textFieldIds.length; index++) {
-            if (event.isPresent(textFieldIds[index])) {
-                event.writeText(textFieldIds[index], texts);
+        for (int index = 0; index < textFields.length; index++) {
+            if (event.isPresent(textFields[index])) {
+                event.writeText(textFields[index].id(), texts);
             } else {
                 texts.writeByte(0);
             }
@@ -83,11 +84,11 @@ final class Operands {
     /** The input may be untrusted. */
     void read(ByteReader input) {
         failedConditionBits = conditions.length == 0 ? 0 : input.readVarLong() ^ getAllConditionBits();
-        for (int index = 0; index < numberFieldIds.length; index++) {
+        for (int index = 0; index < numberFields.length; index++) {
             numbers[index] = input.readSignedVarLong();
         }
         texts.clear();
-        for (int index = 0; index < textFieldIds.length; index++) {
+        for (int index = 0; index < textFields.length; index++) {
             int offset = input.getOffset();
             PackedText.validate(input);
             int length = input.getOffset() - offset;
@@ -103,10 +104,10 @@ final class Operands {
         if (conditions.length > 0) {
             writer.writeVarLong(failedConditionBits ^ getAllConditionBits());
         }
-        for (int index = 0; index < numberFieldIds.length; index++) {
+        for (int index = 0; index < numberFields.length; index++) {
             writer.writeSignedVarLong(numbers[index]);
         }
-        if (textFieldIds.length > 0) {
+        if (textFields.length > 0) {
             writer.writeBytes(texts.getArray(), 0, texts.getSize());
         }
     }
@@ -143,16 +144,16 @@ final class Operands {
     private int findOperand(Column column) {
         Column.Field field = column.field();
         return field == null
-                ? numberFieldIds.length
-                : Arrays.binarySearch(field.isText() ? textFieldIds : numberFieldIds, field.id());
+                ? numberFields.length
+                : Arrays.asList(field.isText() ? textFields : numberFields).indexOf(field);
     }
 
-    private static int[] listFieldIds(List<Column> columns, boolean isText) {
+    private static Column.Field[] listFields(List<Column> columns, boolean isText) {
         return columns.stream()
                 .filter(column -> column.field() != null && column.isText() == isText)
-                .mapToInt(column -> column.getField().id())
+                .map(Column::getField)
                 .distinct()
-                .sorted()
-                .toArray();
+                .sorted(Comparator.comparingInt(Column.Field::id))
+                .toArray(Column.Field[]::new);
     }
 }

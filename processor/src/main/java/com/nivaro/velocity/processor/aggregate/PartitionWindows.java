@@ -243,7 +243,7 @@ public final class PartitionWindows implements AutoCloseable {
 
     public List<Coverage> listSecondaryCoverages() {
         return Arrays.stream(currentWindows)
-                .filter(key -> key.getDefinition().index() > 0)
+                .filter(key -> key.getDefinition().isSecondary())
                 .flatMap(key -> key.getColumns().listCoverages().stream())
                 .toList();
     }
@@ -318,7 +318,7 @@ public final class PartitionWindows implements AutoCloseable {
     public long applyInput(byte[] array, int end, WindowOperation key, long logTime) {
         long expiryTime = addToWindows(array, end, key, logTime);
         if ((key.inputKind == KeyWindows.KIND_BACKFILL || key.inputKind == KeyWindows.KIND_COVERAGE)
-                && windows[key.windowsIndex].getDefinition().index() > 0) {
+                && windows[key.windowsIndex].getDefinition().isSecondary()) {
             advancedCoverages.addAll(windows[key.windowsIndex].listAdvancedCoverages());
         }
         return expiryTime;
@@ -443,7 +443,7 @@ public final class PartitionWindows implements AutoCloseable {
     }
 
     private int countSources(KeyDefinition key) {
-        return key.index() == 0 ? 1 : partitionCount;
+        return key.isSecondary() ? partitionCount : 1;
     }
 
     private int findWindowsIndex(int streamId, int keyHeader) {

@@ -195,7 +195,7 @@ public class DecisionApplier {
                     decisionId,
                     DecisionAnswer.beginAnswer(answer, false));
         }
-        events.aggregateEvent(payload, start, key, header, isRejected ? null : event, answer);
+        events.aggregateEvent(payload, start, key, header, isRejected ? null : event, verdict.isApproved(), answer);
         if (sink != null && answer != null) {
             sink.endAnswer();
         }

@@ -23,7 +23,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns new and updated events of one stream into window inputs: it applies those of the primary key, and queues those
+ * Turns new and updated events of one stream into window inputs: it applies those of the primary and local keys, and queues those
  * of secondary keys as deltas. It belongs to one version of the schema, and its own fields are only scratch space.
  */
 final class EventAggregator {
@@ -76,6 +76,7 @@ final class EventAggregator {
             WindowOperation primaryKey,
             long time,
             FieldValues values,
+            boolean isApproved,
             boolean loadsTotals) {
         long logTime = progress.getLogTime();
         statistics.addEvent(time);
@@ -86,6 +87,7 @@ final class EventAggregator {
                 time,
                 values,
                 windows.getRules().wasActiveAt(progress.getOffset()));
+        event.setApproved(isApproved);
         if (primary.loadEvent(event)) {
             primary.addLoadedEvent(primaryKey, array, time, logTime, loadsTotals);
             if (replayRanges == null) {
@@ -98,9 +100,9 @@ final class EventAggregator {
             primary.loadTotals(array, primaryKey.keyOffset, primaryKey.keyLength, logTime);
         }
         for (int keyIndex = 1; keyIndex < keys.length; keyIndex++) {
-            KeyWindows secondary = keys[keyIndex];
-            if (secondary.hasKey(event) && secondary.loadEvent(event)) {
-                addDelta(secondary, KeyWindows.KIND_EVENT);
+            KeyWindows key = keys[keyIndex];
+            if (key.hasKey(event) && key.loadEvent(event)) {
+                addInput(key, KeyWindows.KIND_EVENT);
             }
         }
     }
@@ -111,6 +113,9 @@ final class EventAggregator {
         boolean hadActiveRules = windows.getRules().wasActiveAt(record.offset());
         previousEvent.wrap(recordKey, 0, storedKey, record.time(), before, hadActiveRules);
         event.wrap(recordKey, 0, storedKey, record.time(), after, hadActiveRules);
+        boolean isApproved = record.isApproved();
+        previousEvent.setApproved(isApproved);
+        event.setApproved(isApproved);
         for (KeyWindows key : keys) {
             if (key.loadCorrection(previousEvent, event) && key.hasKey(event)) {
                 addInput(key, key.selectCorrectionKind(recordKey, record.offset()));
@@ -128,6 +133,7 @@ final class EventAggregator {
                 record.time(),
                 values,
                 windows.getRules().wasActiveAt(record.offset()));
+        event.setApproved(record.isApproved());
         for (KeyWindows key : keys) {
             if (key.loadBackfill(event, lacksEvent) && key.hasKey(event)) {
                 addInput(key, KeyWindows.KIND_BACKFILL);
@@ -145,7 +151,7 @@ final class EventAggregator {
 
     /** Applies or queues an input with the loaded event and operands. */
     private void addInput(KeyWindows key, int kind) {
-        if (key.getDefinition().index() > 0) {
+        if (key.getDefinition().isSecondary()) {
             addDelta(key, kind);
             return;
         }

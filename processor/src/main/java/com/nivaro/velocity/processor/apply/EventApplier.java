@@ -59,7 +59,7 @@ public final class EventApplier {
 
         values.loadFields(payload, fields.getOffset(), fields.getRemaining());
         ByteWriter answer = sink == null ? null : sink.beginAnswer();
-        aggregateEvent(payload, start, key, header, values, answer);
+        aggregateEvent(payload, start, key, header, values, /* isApproved= */ true, answer);
         if (sink != null && answer != null) {
             sink.endAnswer();
         }
@@ -77,13 +77,14 @@ public final class EventApplier {
             WindowOperation key,
             AppendCommand command,
             @Nullable FieldValues fields,
+            boolean isApproved,
             @Nullable ByteWriter answer) {
         if (command.excludesCurrent()) {
             firstAnswers.storeAnswer(primary, payload, start, key, command.getTime());
         }
         boolean loadsTotals = answer != null && !command.excludesCurrent();
         if (fields != null) {
-            aggregator.addEvent(payload, start, key, command.getTime(), fields, loadsTotals);
+            aggregator.addEvent(payload, start, key, command.getTime(), fields, isApproved, loadsTotals);
         } else if (loadsTotals) {
             primary.loadTotals(payload, key.keyOffset, key.keyLength, progress.getLogTime());
         }

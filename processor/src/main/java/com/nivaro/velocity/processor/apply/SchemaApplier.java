@@ -72,7 +72,7 @@ public final class SchemaApplier {
                 for (Coverage coverage : key.getColumns().listCoverages()) {
                     if (!existing.contains(coverage)) {
                         coverage.recordAddition(progress.getOffset(), windows.getStatistics(stream.id()));
-                        if (key.getDefinition().index() > 0) {
+                        if (key.getDefinition().isSecondary()) {
                             components.inbox().getLossDetector().checkAddedColumn(coverage);
                         }
                     }
@@ -160,7 +160,7 @@ public final class SchemaApplier {
      */
     private void announceCoverage(KeyWindows key) {
         List<Coverage> coverages = key.getColumns().listCoverages();
-        if (key.getDefinition().index() == 0) {
+        if (!key.getDefinition().isSecondary()) {
             coverages.forEach(coverage -> coverage.recordMissingTime(0, coverage.getOwnMissingTime()));
         } else {
             input.clear();

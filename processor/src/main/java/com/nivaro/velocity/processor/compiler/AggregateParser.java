@@ -3,6 +3,7 @@ package com.nivaro.velocity.processor.compiler;
 import com.nivaro.velocity.processor.definition.AggregateDefinition;
 import com.nivaro.velocity.processor.definition.AggregateFunction;
 import com.nivaro.velocity.processor.definition.EventFilter;
+import com.nivaro.velocity.processor.definition.EventValue;
 import com.nivaro.velocity.processor.definition.FieldDefinition;
 import com.nivaro.velocity.processor.definition.Members;
 import com.nivaro.velocity.processor.expression.ComparisonDifferences;
@@ -35,16 +36,20 @@ final class AggregateParser {
         AggregateFunction function = parseFunction(aggregate.getMember("function"));
         List<String> knownKeys = new ArrayList<>(List.of("function", "window", "resolution", "time_zone", "where"));
         if (function != AggregateFunction.COUNT) {
-            knownKeys.add(1, "field");
+            knownKeys.addAll(1, List.of("field", "value"));
         }
         if (function == AggregateFunction.COUNT_DISTINCT) {
             knownKeys.add("cap");
         }
         aggregate.requireKnownKeys(knownKeys.toArray(String[]::new));
+        EventValue value = function == AggregateFunction.COUNT ? null : parseValue(aggregate, function);
         return new AggregateDefinition(
                 aggregate.name(),
                 function,
-                function == AggregateFunction.COUNT ? null : resolveField(aggregate.getMember("field"), function),
+                function == AggregateFunction.COUNT || value != null
+                        ? null
+                        : resolveField(aggregate.getMember("field"), function),
+                value,
                 parseFilter(aggregate.findMember("where"), function),
                 WindowParser.parseWindow(aggregate),
                 function == AggregateFunction.COUNT_DISTINCT ? parseCap(aggregate.findMember("cap")) : 0);
@@ -60,6 +65,31 @@ final class AggregateParser {
                 .map(AggregateFunction::getSchemaName)
                 .collect(Collectors.joining(", "));
         throw name.createError("unknown function '%s'; expected one of %s".formatted(name.getText(), knownNames));
+    }
+
+    /** Returns null if the aggregate reads a declared field. */
+    private @Nullable EventValue parseValue(YamlValue aggregate, AggregateFunction function) {
+        YamlValue source = aggregate.findMember("value");
+        if (source == null) {
+            YamlValue field = aggregate.getMember("field");
+            if (!field.getText().equals("time")) {
+                return null;
+            }
+            if (function.isInvertible()) {
+                throw field.createError(
+                        "%s needs an int or bool field, which time is not".formatted(function.getSchemaName()));
+            }
+            return EventValue.TIME;
+        }
+        if (aggregate.findMember("field") != null) {
+            throw source.createError("an aggregate has either a field or a value");
+        }
+        EventValue value = EventValue.create(
+                new ExpressionCompiler(Members.listAggregateMembers(fields)).compileInteger(source), fields);
+        if (value.readsMutableField() && !function.isInvertible()) {
+            throw source.createError(NOT_INVERTIBLE.formatted(function.getSchemaName()));
+        }
+        return value;
     }
 
     private FieldDefinition resolveField(YamlValue reference, AggregateFunction function) {
@@ -83,13 +113,14 @@ final class AggregateParser {
         }
         EventFilter filter = filtersBySource.computeIfAbsent(where.getText(), _ -> compileFilter(where));
         if (filter.readsMutableField() && !function.isInvertible()) {
-            throw where.createError(NOT_INVERTIBLE.formatted(function.getSchemaName()));
+            throw where.createError(NOT_INVERTIBLE.formatted(function.getSchemaName())
+                    + ". To select by the decision of the append, use outcome.approved");
         }
         return filter;
     }
 
     private EventFilter compileFilter(YamlValue where) {
-        Expression condition = new ExpressionCompiler(Members.listEventMembers(fields)).compileCondition(where);
+        Expression condition = new ExpressionCompiler(Members.listAggregateMembers(fields)).compileCondition(where);
         boolean isLegacy = where.document().isLegacy();
         return EventFilter.create(
                 where.getText(), condition, fields, isLegacy, !isLegacy && ComparisonDifferences.canAffect(condition));

@@ -74,25 +74,26 @@ public final class Compatibility {
             if (index < 0) {
                 boolean hasOnlyNewFields = key.fields().stream()
                         .allMatch(field -> field.id() >= previous.fields().size());
-                merged.add(new KeyDefinition(
-                        key.streamId(),
-                        merged.size(),
-                        key.name(),
-                        key.fields(),
-                        key.aggregates(),
-                        key.aggregateNames(),
-                        hasOnlyNewFields));
-            } else if (listNames(key.fields())
-                    .equals(listNames(merged.get(index).fields()))) {
-                merged.set(index, merged.get(index).withAggregates(key.aggregates()));
+                merged.add(key.withIndex(merged.size()).withValueLimit(hasOnlyNewFields));
             } else {
-                throw stream.getMember("aggregates")
-                        .getMember(key.name())
-                        .createError("the fields of a key cannot change from %s; use another name"
-                                .formatted(listNames(merged.get(index).fields())));
+                requireSameKey(stream, merged.get(index), key);
+                merged.set(index, merged.get(index).withAggregates(key.aggregates()));
             }
         }
         return List.copyOf(merged);
+    }
+
+    private static void requireSameKey(YamlValue stream, KeyDefinition before, KeyDefinition after) {
+        boolean hasSameFields = listNames(after.fields()).equals(listNames(before.fields()));
+        if (!hasSameFields || before.isLocal() != after.isLocal()) {
+            throw stream.getMember(after.isLocal() ? "local_keys" : "aggregates")
+                    .getMember(after.name())
+                    .createError(
+                            hasSameFields
+                                    ? "a key cannot move between composite_keys and local_keys; use another name"
+                                    : "the fields of a key cannot change from %s; use another name"
+                                            .formatted(listNames(before.fields())));
+        }
     }
 
     /** Parses the decisions in the order of their ids. One that is gone keeps its id, so that its outcomes replay. */

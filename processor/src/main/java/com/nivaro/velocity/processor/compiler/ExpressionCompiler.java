@@ -68,10 +68,16 @@ public final class ExpressionCompiler {
     private static final Pattern STRING_LITERAL =
             Pattern.compile("[rR]('[^']*+'|\"[^\"]*+\")|'([^'\\\\]++|\\\\.)*+'|\"([^\"\\\\]++|\\\\.)*+\"");
     private static final Map<Member.Variable, String> TYPE_NAMES = Map.of(
-            Member.Variable.PARAMS, "velocity.Parameters",
-            Member.Variable.EVENT, "velocity.Event",
-            Member.Variable.STATE, "velocity.State",
-            Member.Variable.AGGREGATES, "velocity.Aggregates");
+            Member.Variable.PARAMS,
+            "velocity.Parameters",
+            Member.Variable.EVENT,
+            "velocity.Event",
+            Member.Variable.STATE,
+            "velocity.State",
+            Member.Variable.AGGREGATES,
+            "velocity.Aggregates",
+            Member.Variable.OUTCOME,
+            "velocity.Outcome");
 
     private final List<Member> members;
     private final CelCompiler compiler;
@@ -85,7 +91,7 @@ public final class ExpressionCompiler {
                 .setStandardMacros(CelStandardMacro.HAS);
         ImmutableList.Builder<CelType> structs = ImmutableList.builder();
         for (Member.Variable variable : Member.Variable.values()) {
-            boolean isDeclared = variable == Member.Variable.EVENT
+            boolean isDeclared = (variable == Member.Variable.EVENT || variable == Member.Variable.OUTCOME)
                     ? members.stream().anyMatch(member -> member.variable() == variable)
                     : members.contains(Member.NOW);
             if (isDeclared && variable == Member.Variable.NOW) {
@@ -101,6 +107,10 @@ public final class ExpressionCompiler {
 
     public Expression compileCondition(YamlValue source) {
         return compileExpression(source, ValueType.BOOL, false);
+    }
+
+    public Expression compileInteger(YamlValue source) {
+        return compileExpression(source, ValueType.INT, false);
     }
 
     public Expression compileUpdate(YamlValue source, FieldDefinition field) {

@@ -21,6 +21,7 @@ final class StreamParser {
                 "mutable_fields",
                 "primary_key",
                 "composite_keys",
+                "local_keys",
                 "aggregates",
                 "state",
                 "decisions",

@@ -70,7 +70,7 @@ final class DecisionValues implements MemberValues {
         return switch (member.variable()) {
             case AGGREGATES -> loadAggregate(id);
             case NOW -> Presence.EXACT;
-            case PARAMS, EVENT, STATE ->
+            case PARAMS, EVENT, STATE, OUTCOME ->
                 isIdentity(member) || getFields(member).isPresent(id) ? Presence.EXACT : Presence.ABSENT;
         };
     }
@@ -80,7 +80,7 @@ final class DecisionValues implements MemberValues {
         return switch (member.variable()) {
             case AGGREGATES -> aggregates.getNumber(member.id());
             case NOW -> logTime;
-            case PARAMS, EVENT, STATE ->
+            case PARAMS, EVENT, STATE, OUTCOME ->
                 member.id() == Member.EVENT_TIME ? eventTime : getFields(member).getNumber(member.id());
         };
     }

@@ -11,7 +11,7 @@ import java.util.List;
  * @param defects the line and the cause of each mistake that release 0.1.0 accepted; empty for a newer text
  */
 public record CompiledSchema(List<StreamDefinition> streams, long fingerprint, List<String> defects) {
-    /** Returns this schema with no limit on the values of the secondary keys that {@code previous} lacks. */
+    /** Returns this schema with no limit on the values of the keys that {@code previous} lacks. */
     public CompiledSchema withoutNewKeyLimits(List<StreamDefinition> previous) {
         List<StreamDefinition> newStreams = new ArrayList<>();
         for (StreamDefinition stream : streams) {
@@ -19,16 +19,7 @@ public record CompiledSchema(List<StreamDefinition> streams, long fingerprint, L
                     ? previous.get(stream.id()).keys().size()
                     : 1;
             newStreams.add(stream.withKeys(stream.keys().stream()
-                    .map(key -> key.index() < keptCount
-                            ? key
-                            : new KeyDefinition(
-                                    key.streamId(),
-                                    key.index(),
-                                    key.name(),
-                                    key.fields(),
-                                    key.aggregates(),
-                                    key.aggregateNames(),
-                                    false))
+                    .map(key -> key.index() < keptCount ? key : key.withValueLimit(false))
                     .toList()));
         }
         return new CompiledSchema(List.copyOf(newStreams), fingerprint, defects);

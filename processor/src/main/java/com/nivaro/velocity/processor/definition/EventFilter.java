@@ -2,7 +2,6 @@ package com.nivaro.velocity.processor.definition;
 
 import com.nivaro.velocity.processor.expression.Evaluator;
 import com.nivaro.velocity.processor.expression.Expression;
-import com.nivaro.velocity.processor.expression.Member;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +26,8 @@ public record EventFilter(
             List<FieldDefinition> fields,
             boolean isLegacy,
             boolean usesStandardComparisons) {
-        boolean readsMutableField = condition.listMembers(Member.Variable.EVENT).stream()
-                .anyMatch(member -> member.id() >= 0 && fields.get(member.id()).mutable());
-        return new EventFilter(source, condition, readsMutableField, isLegacy, usesStandardComparisons);
+        return new EventFilter(
+                source, condition, Members.readsMutableField(condition, fields), isLegacy, usesStandardComparisons);
     }
 
     /** An expression error, such as reading an absent field, counts as false. */

@@ -1,17 +1,19 @@
 package com.nivaro.velocity.processor.definition;
 
+import com.nivaro.velocity.processor.expression.Expression;
 import com.nivaro.velocity.processor.expression.Member;
 import com.nivaro.velocity.processor.expression.Member.Variable;
 import com.nivaro.velocity.processor.expression.ValueType;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 
 /** Lists what the expressions of a filter or a decision can read. */
 public final class Members {
-    private static final List<Member> EVENT_IDENTITY = List.of(
-            new Member(Variable.EVENT, "id", Member.EVENT_ID, ValueType.STRING, false),
-            new Member(Variable.EVENT, "time", Member.EVENT_TIME, ValueType.INT, false));
+    static final Member EVENT_TIME = new Member(Variable.EVENT, "time", Member.EVENT_TIME, ValueType.INT, false);
+
+    private static final Member OUTCOME_APPROVED = new Member(Variable.OUTCOME, "approved", 0, ValueType.BOOL, false);
+    private static final List<Member> EVENT_IDENTITY =
+            List.of(new Member(Variable.EVENT, "id", Member.EVENT_ID, ValueType.STRING, false), EVENT_TIME);
 
     private Members() {}
 
@@ -19,7 +21,19 @@ public final class Members {
         return EVENT_IDENTITY.stream().anyMatch(member -> member.name().equals(fieldName));
     }
 
-    public static List<Member> listEventMembers(List<FieldDefinition> fields) {
+    /** Returns what the {@code where} and the {@code value} of an aggregate can read. */
+    public static List<Member> listAggregateMembers(List<FieldDefinition> fields) {
+        List<Member> members = listEventMembers(fields);
+        members.add(OUTCOME_APPROVED);
+        return members;
+    }
+
+    static boolean readsMutableField(Expression expression, List<FieldDefinition> fields) {
+        return expression.listMembers(Variable.EVENT).stream()
+                .anyMatch(member -> member.id() >= 0 && fields.get(member.id()).mutable());
+    }
+
+    private static List<Member> listEventMembers(List<FieldDefinition> fields) {
         List<Member> members = new ArrayList<>(EVENT_IDENTITY);
         addFields(Variable.EVENT, fields, members);
         return members;
@@ -61,7 +75,7 @@ public final class Members {
         return switch (aggregate.function()) {
             case COUNT, SUM, MIN, MAX, COUNT_DISTINCT -> ValueType.INT;
             case AVG -> ValueType.DOUBLE;
-            case FIRST, LAST -> getValueType(Objects.requireNonNull(field));
+            case FIRST, LAST -> field == null ? ValueType.INT : getValueType(field);
         };
     }
 

@@ -16,8 +16,14 @@ import java.util.List;
  * order of the methods below. It is complete, so reading it needs no earlier version, no parser and no time zone data.
  * Every method that reads throws {@link MalformedDataException} for invalid input.
  */
+@SuppressWarnings("EnumOrdinal") // The ordinal of a function is stored.
 public final class SchemaCodec {
     private static final int VERSION = 1;
+
+    // From feature level 3: a bit in the function's byte, and one in the byte that ends a key.
+    private static final int AGGREGATE_HAS_VALUE = 0x80;
+    private static final int KEY_LIMITS_VALUES = 1;
+    private static final int KEY_IS_LOCAL = 2;
 
     // The rules of a filter. Those of release 0.2.0 are 0.
     private static final int FILTER_LEGACY = 1;
@@ -67,8 +73,12 @@ public final class SchemaCodec {
     }
 
     public static void writeAggregate(AggregateDefinition aggregate, TimeZoneTable zones, ByteWriter writer) {
-        writer.writeString(aggregate.name()).writeEnum(aggregate.function());
-        if (aggregate.field() != null) {
+        EventValue value = aggregate.value();
+        writer.writeString(aggregate.name())
+                .writeByte(aggregate.function().ordinal() | (value == null ? 0 : AGGREGATE_HAS_VALUE));
+        if (value != null) {
+            value.expression().write(writer);
+        } else if (aggregate.field() != null) {
             writer.writeVarLong(aggregate.field().id());
         }
         EventFilter filter = aggregate.filter();
@@ -86,15 +96,27 @@ public final class SchemaCodec {
     public static AggregateDefinition readAggregate(
             ByteReader reader, List<FieldDefinition> fields, TimeZoneTable zones) {
         String name = reader.readString();
-        AggregateFunction function = reader.readEnum(AggregateFunction.class);
-        FieldDefinition field = function == AggregateFunction.COUNT ? null : FieldCodec.readReference(reader, fields);
+        int header = reader.readByte();
+        int ordinal = header & ~AGGREGATE_HAS_VALUE;
+        FieldCodec.requireValid(
+                ordinal < AggregateFunction.values().length
+                        && header != (AggregateFunction.COUNT.ordinal() | AGGREGATE_HAS_VALUE),
+                "function code=" + header);
+        AggregateFunction function = AggregateFunction.values()[ordinal];
+        EventValue value = header == ordinal
+                ? null
+                : EventValue.create(
+                        Expression.read(reader, Members.listAggregateMembers(fields), ValueType.INT), fields);
+        FieldDefinition field =
+                function == AggregateFunction.COUNT || value != null ? null : FieldCodec.readReference(reader, fields);
         EventFilter filter = reader.readBoolean() ? readFilter(reader, fields) : null;
-        return new AggregateDefinition(name, function, field, filter, readWindow(reader, zones), reader.readVarInt());
+        return new AggregateDefinition(
+                name, function, field, value, filter, readWindow(reader, zones), reader.readVarInt());
     }
 
     private static EventFilter readFilter(ByteReader reader, List<FieldDefinition> fields) {
         String source = reader.readString();
-        Expression condition = Expression.read(reader, Members.listEventMembers(fields), ValueType.BOOL);
+        Expression condition = Expression.read(reader, Members.listAggregateMembers(fields), ValueType.BOOL);
         int rules = reader.readByte();
         FieldCodec.requireValid(rules <= FILTER_STANDARD, "filter rules=" + rules);
         return EventFilter.create(source, condition, fields, rules == FILTER_LEGACY, rules == FILTER_STANDARD);
@@ -116,7 +138,15 @@ public final class SchemaCodec {
         List<FieldDefinition> fields = FieldCodec.readFields(reader);
         List<KeyDefinition> keys =
                 FieldCodec.readIndexed(reader, index -> readKey(reader, streamId, index, fields, zones));
-        FieldCodec.requireValid(!keys.isEmpty(), "list of keys");
+        FieldCodec.requireValid(
+                !keys.isEmpty()
+                        && keys.stream()
+                                .filter(KeyDefinition::isLocal)
+                                .allMatch(key -> key.index() > 0
+                                        && key.fields().size() > 1
+                                        && key.field().id()
+                                                == keys.getFirst().field().id()),
+                "list of keys");
         List<FieldDefinition> stateFields = FieldCodec.readFields(reader);
         List<DecisionDefinition> decisions =
                 reader.readList(new DecisionCodec(fields, stateFields, keys.getFirst())::readDecision);
@@ -139,21 +169,28 @@ public final class SchemaCodec {
                 .writeList(key.fields(), (field, out) -> out.writeVarLong(field.id()))
                 .writeList(key.aggregates(), (aggregate, out) -> writeAggregate(aggregate, zones, out))
                 .writeList(key.aggregateNames(), (name, out) -> out.writeString(name))
-                .writeBoolean(key.limitsValues());
+                .writeByte((key.limitsValues() ? KEY_LIMITS_VALUES : 0) | (key.isLocal() ? KEY_IS_LOCAL : 0));
     }
 
     private static KeyDefinition readKey(
             ByteReader reader, int streamId, int index, List<FieldDefinition> fields, TimeZoneTable zones) {
+        String name = reader.readString();
+        List<FieldDefinition> keyFields = reader.readList(input -> FieldCodec.readReference(input, fields));
+        List<AggregateDefinition> aggregates = reader.readList(input -> readAggregate(input, fields, zones));
+        List<String> aggregateNames = reader.readList(ByteReader::readString);
+        int flags = reader.readByte();
         KeyDefinition key = new KeyDefinition(
                 streamId,
                 index,
-                reader.readString(),
-                reader.readList(input -> FieldCodec.readReference(input, fields)),
-                reader.readList(input -> readAggregate(input, fields, zones)),
-                reader.readList(ByteReader::readString),
-                reader.readBoolean());
+                name,
+                keyFields,
+                aggregates,
+                aggregateNames,
+                (flags & KEY_LIMITS_VALUES) != 0,
+                (flags & KEY_IS_LOCAL) != 0);
         FieldCodec.requireValid(
-                !key.fields().isEmpty()
+                flags <= (KEY_LIMITS_VALUES | KEY_IS_LOCAL)
+                        && !key.fields().isEmpty()
                         && key.fields().stream().allMatch(FieldDefinition::isText)
                         && key.aggregates().stream()
                                 .map(AggregateDefinition::name)

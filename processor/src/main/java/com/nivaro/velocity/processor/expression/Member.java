@@ -21,7 +21,8 @@ public record Member(Variable variable, String name, int id, ValueType type, boo
         EVENT,
         STATE,
         AGGREGATES,
-        NOW;
+        NOW,
+        OUTCOME;
 
         public String getSourceName() {
             return name().toLowerCase(Locale.ROOT);

@@ -68,6 +68,10 @@ public record CompactOutcome(byte[] array, int decisionIndex, int flags, int rea
                 : DecisionBody.computeNamedAppendDecisionId(streamName, keyArray, start, end, sentTime);
     }
 
+    boolean isApproved() {
+        return openReason().readVarInt() == 0;
+    }
+
     boolean usesDefaultParameters() {
         return (flags & FLAG_DEFAULT_PARAMETERS) != 0;
     }

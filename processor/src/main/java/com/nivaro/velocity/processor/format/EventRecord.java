@@ -111,6 +111,17 @@ public record EventRecord(
         return (flags & FLAG_REJECTED) != 0;
     }
 
+    /** Returns the outcome of the decision that guarded the append, or true if there was none. */
+    public boolean isApproved() {
+        if ((flags & FLAG_OUTCOME) == 0) {
+            return true;
+        }
+        return CompactOutcome.isCompact(array, outcomeOffset)
+                ? CompactOutcome.decode(array, outcomeOffset).isApproved()
+                : OutcomeRecord.getReason(Arrays.copyOfRange(array, outcomeOffset, fieldsOffset))
+                        .isEmpty();
+    }
+
     public boolean hasFields(byte[] fields) {
         return Arrays.equals(array, fieldsOffset, array.length, fields, 0, fields.length);
     }

@@ -70,13 +70,15 @@ public final class ReadRequests {
             throw refusal;
         }
         int flags = RequestFlags.readFlags(body, RequestFlags.LIST_SOURCES | RequestFlags.ALLOW_PARTIAL);
-        boolean listsSources = (flags & RequestFlags.LIST_SOURCES) != 0 && keyIndex > 0;
-        int keyOffset = validator.validateLocalKey(body, stream.keys().get(keyIndex));
+        boolean isSecondary = stream.keys().get(keyIndex).isSecondary();
+        boolean listsSources = (flags & RequestFlags.LIST_SOURCES) != 0 && isSecondary;
+        int keyOffset = validator.validateOwnKey(body, stream.keys().get(keyIndex));
         byte[] key = Arrays.copyOfRange(body.getArray(), keyOffset, body.getOffset());
         return new AggregatesRead(
                 components.windows(),
                 stream.id(),
                 keyIndex,
+                isSecondary,
                 key,
                 listsSources ? components.inbox() : null,
                 (flags & RequestFlags.ALLOW_PARTIAL) != 0);
@@ -106,7 +108,7 @@ public final class ReadRequests {
 
     private PreparedRead prepareStateRead(ByteReader body) {
         StreamDefinition stream = validator.readStream(body);
-        int keyOffset = validator.validateLocalKey(body, stream.getPrimaryKey());
+        int keyOffset = validator.validateOwnKey(body, stream.getPrimaryKey());
         return new StateRead(
                 components,
                 stream.id(),
@@ -114,7 +116,7 @@ public final class ReadRequests {
     }
 
     private PreparedRead prepareBindingRead(ByteReader body) {
-        int keyOffset = validator.validateLocalKey(body, RequestValidator.IDEMPOTENCY_KEY);
+        int keyOffset = validator.validateOwnKey(body, RequestValidator.IDEMPOTENCY_KEY);
         return new BindingRead(
                 components, RecordKeys.createBindingKey(body.getArray(), keyOffset, body.getOffset() - keyOffset));
     }
@@ -146,6 +148,7 @@ public final class ReadRequests {
             PartitionWindows allWindows,
             int streamId,
             int keyIndex,
+            boolean isSecondaryKey,
             byte[] key,
             @Nullable Inbox sources,
             boolean allowsPartialAnswer)
@@ -153,11 +156,6 @@ public final class ReadRequests {
         @Override
         public byte[][] getRecordKeys() {
             return NO_RECORD_KEYS;
-        }
-
-        @Override
-        public boolean isSecondaryKey() {
-            return keyIndex > 0;
         }
 
         @Override

@@ -84,20 +84,21 @@ public final class RequestValidator {
     }
 
     /** Like {@link #validateKey}, for a key that must belong to this partition. */
-    int validateLocalKey(ByteReader reader, String name) {
+    int validateOwnKey(ByteReader reader, String name) {
         int offset = validateKey(reader, name);
         requireLocal(findPartition(reader.getArray(), offset, reader.getOffset()), name);
         return offset;
     }
 
-    /** Like {@link #validateLocalKey}, for the value of {@code key}, which may be composite. */
-    int validateLocalKey(ByteReader reader, KeyDefinition key) {
+    /** Like {@link #validateOwnKey}, for the value of {@code key}, which may be composite. */
+    int validateOwnKey(ByteReader reader, KeyDefinition key) {
         int offset = reader.getOffset();
         for (int index = 0; index < key.fields().size(); index++) {
             FieldsValidator.requireHashIfSensitive(key.fields().get(index), reader);
             validateKey(reader, key.fields().get(index).name());
         }
-        requireLocal(findPartition(reader.getArray(), offset, reader.getOffset()), key.name());
+        int routingEnd = key.isLocal() ? PackedText.findEnd(reader.getArray(), offset) : reader.getOffset();
+        requireLocal(findPartition(reader.getArray(), offset, routingEnd), key.name());
         return offset;
     }
 
@@ -174,7 +175,7 @@ public final class RequestValidator {
     byte[] readEventKey(ByteReader body, StreamDefinition stream) {
         int identityOffset = validateKey(body, EVENT_ID);
         FieldsValidator.requireHashIfSensitive(stream.getPrimaryKey().field(), body);
-        validateLocalKey(body, stream.getPrimaryKey().field().name());
+        validateOwnKey(body, stream.getPrimaryKey().field().name());
         return RecordKeys.createEventKey(
                 stream.id(), body.getArray(), identityOffset, body.getOffset() - identityOffset);
     }

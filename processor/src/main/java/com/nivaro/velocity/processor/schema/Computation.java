@@ -3,15 +3,22 @@ package com.nivaro.velocity.processor.schema;
 import com.nivaro.velocity.processor.definition.AggregateDefinition;
 import com.nivaro.velocity.processor.definition.AggregateFunction;
 import com.nivaro.velocity.processor.definition.EventFilter;
+import com.nivaro.velocity.processor.definition.EventValue;
 import com.nivaro.velocity.processor.definition.FieldDefinition;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What an aggregate computes, whatever its name. Filters and windows are compared by their spelling. */
 record Computation(
-        AggregateFunction function, int fieldId, @Nullable EventFilter filter, TimeWindow window, int cap) {
+        AggregateFunction function,
+        int fieldId,
+        @Nullable EventValue value,
+        @Nullable EventFilter filter,
+        TimeWindow window,
+        int cap) {
     private static final int NO_FIELD = -1;
 
     static Computation describeAggregate(AggregateDefinition aggregate) {
@@ -19,6 +26,7 @@ record Computation(
         return new Computation(
                 aggregate.function(),
                 field == null ? NO_FIELD : field.id(),
+                aggregate.value(),
                 aggregate.filter(),
                 aggregate.window(),
                 aggregate.cap());
@@ -46,6 +54,7 @@ record Computation(
                 aggregate.name(),
                 aggregate.function(),
                 aggregate.field(),
+                aggregate.value(),
                 candidates.stream()
                         .filter(computation::hasSameFilter)
                         .findFirst()
@@ -60,7 +69,10 @@ record Computation(
     }
 
     private boolean hasSameFunction(Computation other) {
-        return function == other.function && fieldId == other.fieldId && cap == other.cap;
+        return function == other.function
+                && fieldId == other.fieldId
+                && Objects.equals(value, other.value)
+                && cap == other.cap;
     }
 
     private boolean selectsSameEvents(Computation other) {

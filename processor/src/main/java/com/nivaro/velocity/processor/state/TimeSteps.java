@@ -127,7 +127,7 @@ public record TimeSteps(PartitionComponents components) {
         components.progress().getHorizon().advanceTo(logTime);
         for (StreamDefinition stream : components.getSchema().getStreams()) {
             for (KeyWindows key : components.windows().listWindows(stream.id())) {
-                long latestTime = key.getDefinition().index() == 0
+                long latestTime = !key.getDefinition().isSecondary()
                         ? components.windows().getStatistics(stream.id()).getLatestTime()
                         : logTime + Limits.MAX_FUTURE_MILLIS;
                 key.getColumns().getStore().listClocks().forEach(clock -> clock.assumeEventsThrough(latestTime));

@@ -62,7 +62,8 @@ public final class UnroutedRequest {
             case BIND, DECIDE -> copyDecision(input, type == FrameType.BIND);
             case READ_AGGREGATES -> {
                 SchemaDescriptor.Key key = copyId(input, stream.keys(), "key");
-                readsSecondaryKey = !key.name().equals(stream.keys().get(0).name());
+                readsSecondaryKey = !key.isLocal()
+                        && !key.name().equals(stream.keys().get(0).name());
                 body.writeByte(input.readByte());
                 copyKey(input, key);
             }
@@ -146,7 +147,7 @@ public final class UnroutedRequest {
         for (int fieldId : key.fieldIds()) {
             copyText(input, body, stream.fields().get(fieldId).sensitive());
         }
-        keyEndOffset = body.getSize();
+        keyEndOffset = key.isLocal() ? PackedText.findEnd(body.getArray(), keyStartOffset) : body.getSize();
     }
 
     private void copyFields(ByteReader input, ByteWriter output, List<SchemaDescriptor.Field> fields) {

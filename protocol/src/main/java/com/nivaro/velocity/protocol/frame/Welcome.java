@@ -30,14 +30,9 @@ public record Welcome(
         SchemaDescriptor schema = SchemaDescriptor.read(reader);
         List<PartitionOwner> owners = reader.readList(PartitionOwner::read);
         List<StreamHashing> hashings = StreamHashing.readAll(reader);
-        return new Welcome(
-                nodeId,
-                shardCount,
-                layout,
-                schema.readTrailer(reader),
-                owners,
-                hashings,
-                reader.hasRemaining() ? reader.readVarInt() : 0);
+        schema = schema.readTrailer(reader);
+        int featureLevel = reader.hasRemaining() ? reader.readVarInt() : 0;
+        return new Welcome(nodeId, shardCount, layout, schema.readExtension(reader), owners, hashings, featureLevel);
     }
 
     public void write(ByteWriter writer) {
@@ -46,6 +41,6 @@ public record Welcome(
         schema.write(writer);
         StreamHashing.writeAll(writer.writeList(owners, PartitionOwner::write), hashings);
         schema.writeTrailer(writer);
-        writer.writeVarLong(featureLevel);
+        schema.writeExtension(writer.writeVarLong(featureLevel));
     }
 }

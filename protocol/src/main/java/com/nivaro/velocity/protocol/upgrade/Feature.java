@@ -22,6 +22,9 @@ public enum Feature {
 
     /** A replica's hard state records its machine and its silent voters. */
     DISK_CONFIRMATION(3),
+
+    /** A schema can have local keys, and the other constructs that {@code SchemaConstructs} lists. */
+    SCORER_CONSTRUCTS(3),
     ;
 
     private final int level;

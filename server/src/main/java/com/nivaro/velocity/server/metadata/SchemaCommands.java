@@ -2,6 +2,7 @@ package com.nivaro.velocity.server.metadata;
 
 import com.nivaro.velocity.processor.change.SchemaEffects;
 import com.nivaro.velocity.processor.compiler.SchemaException;
+import com.nivaro.velocity.processor.definition.SchemaConstructs;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.LossCounts;
@@ -11,6 +12,7 @@ import com.nivaro.velocity.protocol.SchemaRisk;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
+import com.nivaro.velocity.protocol.upgrade.Feature;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -88,6 +90,15 @@ public record SchemaCommands(Schema knownSchema, boolean hasSecret) {
             throw createRefusal(String.valueOf(mistake.getMessage()));
         } catch (RuntimeException | StackOverflowError failure) {
             throw createRefusal("cannot compile the schema: " + failure);
+        }
+        List<String> constructs = SchemaConstructs.listUsed(next.getDeclaredStreams());
+        if (!constructs.isEmpty() && !state.featureLevels().isActive(Feature.SCORER_CONSTRUCTS)) {
+            throw createRefusal(
+                    "%s: the schema uses %s, which needs feature level %s; upgrade every node, and run `velocity upgrade finalize`"
+                            .formatted(
+                                    command.sourceName(),
+                                    String.join(", ", constructs),
+                                    Feature.SCORER_CONSTRUCTS.getLevel()));
         }
         if (next.getDescriptor().hasSensitiveField() && !hasSecret) {
             throw createRefusal(

@@ -181,6 +181,7 @@ final class ClientConnections {
             descriptor.write(writer.writeVarLong(descriptor.getWireVersion()));
             StreamHashing.writeAll(writer, context.security().describeHashings(caller, schema));
             descriptor.writeTrailer(writer);
+            descriptor.writeExtension(writer);
             writer.endLengthPrefix(prefixOffset);
         }
     }

@@ -2,6 +2,7 @@ package com.nivaro.velocity.client.internal.codec;
 
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.VelocityException;
@@ -136,6 +137,14 @@ public final class ClusterMetadata {
         int offset = body.getSize();
         FieldCodec.writeKey(body, name, value);
         return findPartition(body, offset);
+    }
+
+    /** Writes the value of a key of {@code stream}, and returns its partition. That of a local key is the primary key's. */
+    public int writeKeyValue(ByteWriter body, StreamCodec stream, int keyIndex, String value) {
+        int offset = body.getSize();
+        stream.writeKeyValue(body, keyIndex, value);
+        int end = stream.isSecondaryKey(keyIndex) ? body.getSize() : PackedText.findEnd(body.getArray(), offset);
+        return ClusterLayout.findPartition(body.getArray(), offset, end - offset, layout.getPartitionCount());
     }
 
     /** Returns the partition of the key from {@code keyOffset} to the end of {@code body}. */

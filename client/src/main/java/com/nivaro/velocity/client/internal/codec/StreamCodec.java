@@ -87,6 +87,10 @@ public final class StreamCodec {
         return getIndex(current.keyNames, keyName, ErrorCode.UNKNOWN_KEY_NAME, "key name");
     }
 
+    public boolean isSecondaryKey(int keyIndex) {
+        return current.descriptor.isSecondaryKey(keyIndex);
+    }
+
     public List<String> getAggregateNames(int keyIndex) {
         return current.descriptor.keys().get(keyIndex).aggregateNames();
     }

@@ -151,12 +151,13 @@ public final class ConnectionPool implements ConnectionListener {
         long version = frame.readVarLong();
         SchemaDescriptor schema = SchemaDescriptor.read(frame);
         List<StreamHashing> hashings = StreamHashing.readAll(frame);
+        schema = schema.readTrailer(frame).readExtension(frame);
         if (!cluster.isCompatible(schema)) {
             throw new VelocityException(
                     ErrorCode.INCOMPATIBLE,
                     "schema version=%s differs from the one that this client has".formatted(schema.version()));
         }
-        metadata = cluster.updateSchema(schema.readTrailer(frame), hashings);
+        metadata = cluster.updateSchema(schema, hashings);
         return version;
     }
 
