@@ -22,7 +22,11 @@ record MergePolicy(long sliceEntryCount) {
     private static final int TIER_SPAN = 5;
 
     private static final long MIN_TIER_ENTRY_COUNT = 1 << 12;
-    private static final double MAX_DEAD_RATIO = 0.1;
+    /** Most runs expire as a whole before this many dead entries per live one accumulate, and are never rewritten. */
+    private static final double MAX_DEAD_RATIO = 0.5;
+
+    /** Dead entries take filter memory from live ones. */
+    private static final double MAX_DEAD_RATIO_WITHOUT_MEMORY = 0.1;
 
     /**
      * Returns null if no merge is due.
@@ -54,7 +58,8 @@ record MergePolicy(long sliceEntryCount) {
             return MergeStep.continueMerge(
                     runs.get(outputIndex), runs.subList(outputIndex + 1, freeIndex), sliceEntryCount);
         }
-        if (inputs.isEmpty() && deadCount > MAX_DEAD_RATIO * liveCount) {
+        double maxDeadRatio = lacksFilterMemory ? MAX_DEAD_RATIO_WITHOUT_MEMORY : MAX_DEAD_RATIO;
+        if (inputs.isEmpty() && deadCount > maxDeadRatio * liveCount) {
             Run run = Collections.max(
                     runs,
                     Comparator.comparingLong(

@@ -65,6 +65,7 @@ final class StateDraft implements Closeable {
         }
         if (kind == SegmentKind.EVENTS && !getDictionary(segment.dictionaryId()).isFull()) {
             Dictionary dictionary = loadDictionary(segment.dictionaryId());
+            context.dictionaries().evictExpiringTexts();
             if (dictionary.hasMaximumSize() || context.dictionaries().exceedsBound()) {
                 dictionary.markFull();
                 putDictionary(getDictionary(segment.dictionaryId())
@@ -113,11 +114,12 @@ final class StateDraft implements Closeable {
         }
         Dictionary resident = context.dictionaries().findDictionary(id);
         DictionaryFiles files = context.dictionaryFiles();
+        boolean isExpiring = getDictionary(id).phase() == DictionaryState.Phase.EXPIRING;
         putDictionary(
                 resident == null
                         ? files.retireDictionary(getDictionary(id), pacer)
                         : files.appendTexts(getDictionary(id), resident, true, pacer));
-        context.dictionaries().retainDictionaries(residentId -> residentId != id);
+        context.dictionaries().retireDictionary(id, isExpiring);
     }
 
     /** Removes segments, and the dictionaries that only they use. */

@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class MergeTest {
     private static final long SLICE_ENTRY_COUNT = 20_000;
@@ -101,8 +101,8 @@ final class MergeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {0, Long.MAX_VALUE})
-    void keepsAtMostATenthMoreThanTheRetention(long budgetBytes) throws IOException {
+    @CsvSource({"0, 1100", "9223372036854775807, 1500"})
+    void boundsTheEntriesOfDeletedSegments(long budgetBytes, long maxEntriesPerSegment) throws IOException {
         long retainedSegmentCount = 30;
         try (var fixture = new IndexFixture(directory, budgetBytes)) {
             for (long segment = 0; segment < 90; segment++) {
@@ -115,7 +115,8 @@ final class MergeTest {
                 fixture.deletedSegments.add(segment - retainedSegmentCount);
                 fixture.commitState(fixture.index.getState().dropDeadRuns(fixture.isDeleted));
                 fixture.mergeAll();
-                assertThat(fixture.index.getState().countEntries()).isLessThanOrEqualTo(retainedSegmentCount * 1100);
+                assertThat(fixture.index.getState().countEntries())
+                        .isLessThanOrEqualTo(retainedSegmentCount * maxEntriesPerSegment);
             }
         }
     }

@@ -191,6 +191,31 @@ class SegmentStoreTest {
     }
 
     @Test
+    void keepsTheTextsOfAnExpiringDictionaryWhileTheyFit() throws IOException {
+        fixture.close();
+        fixture = new SegmentFixture(directory, new SegmentOptions(10_000, 2 << 20, 8));
+        List<TestRecord> expired = events.createEvents(100, 0, 100, 1);
+        for (List<TestRecord> records : List.of(expired, events.createEvents(20_000, 100, 20_000, 9))) {
+            fixture.appendRecords(records);
+            fixture.commitState(fixture.store.prepareSeal(_ -> true, SegmentFixture.PACER));
+        }
+        fixture.commitState(fixture.store.prepareDrop(segment -> segment.highestTime() == 1));
+        expired.forEach(record -> fixture.expectedValues.remove(ByteBuffer.wrap(record.key())));
+
+        fixture.appendRecords(events.createEvents(100, 0, 100, 9));
+        long readCount = fixture.store.getReadCount();
+        fixture.assertValues(100);
+        assertThat(fixture.store.getState().dictionaries()).hasSize(2);
+        assertThat(fixture.store.getReadCount() - readCount).isLessThanOrEqualTo(100);
+
+        fixture.appendRecords(events.createEvents(30_000, 100_000, 30_000, 9));
+        readCount = fixture.store.getReadCount();
+        fixture.assertValues(100);
+        assertThat(fixture.store.getReadCount() - readCount).isGreaterThan(100);
+        assertThat(fixture.store.getDictionaryBytes()).isLessThanOrEqualTo(2 << 20);
+    }
+
+    @Test
     void keepsTheTextsOfAScanForLookupsAndForTheNextAppend() throws IOException {
         fixture.appendRecords(events.createEvents(20_000, 0, 20_000, 1));
         fixture.reopenStore();

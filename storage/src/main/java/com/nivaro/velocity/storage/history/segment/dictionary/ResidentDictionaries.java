@@ -8,13 +8,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The dictionaries of a partition that are in memory: those that are written, and the texts of one that is scanned. The
- * writing thread loads and releases the former; any thread may open a {@link TextSource}.
+ * The dictionaries of a partition that are in memory: those that are written, the texts of expiring ones that still fit, and
+ * the texts of one that is scanned. The writing thread loads and releases the first two; any thread may open a {@link TextSource}.
  */
 public final class ResidentDictionaries implements AutoCloseable {
     /** Returns the newest block of each ordinal. */
@@ -38,6 +40,7 @@ public final class ResidentDictionaries implements AutoCloseable {
     private final DictionaryFiles files;
     private final long maxBytes;
     private final Map<Long, Dictionary> dictionariesById = new ConcurrentHashMap<>();
+    private final ConcurrentNavigableMap<Long, EntryArena> expiringTextsById = new ConcurrentSkipListMap<>();
     private final AtomicReference<@Nullable ScannedTexts> scanned = new AtomicReference<>();
     private volatile boolean hasRecentScan;
     private volatile boolean isClosed;
@@ -98,14 +101,43 @@ public final class ResidentDictionaries implements AutoCloseable {
     /** The result is approximate unless the writing thread calls. */
     public long getAllocatedBytes() {
         ScannedTexts texts = scanned.get();
-        return getWrittenBytes() + (texts == null ? 0 : texts.arena.getAllocatedBytes());
+        return getWrittenBytes() + getExpiringBytes() + (texts == null ? 0 : texts.arena.getAllocatedBytes());
     }
 
-    /** Releases each written dictionary whose id fails {@code isWritten}. */
-    public void retainDictionaries(LongPredicate isWritten) {
+    /**
+     * Releases a written dictionary. If it {@code isExpiring}, its texts stay while the bound allows: it has nearly all
+     * retained events at first, whose lookups would take more than twice the reads ({@code journal/design/expiry-stall.md}).
+     */
+    public void retireDictionary(long id, boolean isExpiring) {
+        Dictionary dictionary = dictionariesById.get(id);
+        if (dictionary == null) {
+            return;
+        }
+        releaseExpiringTexts(id);
+        if (isExpiring && dictionary.arena.tryAcquireReference()) {
+            expiringTextsById.put(id, dictionary.arena);
+        }
+        dictionariesById.remove(id);
+        dictionary.releaseMemory();
+    }
+
+    /** Releases the texts of expiring dictionaries, oldest first, while the written ones need their memory. */
+    public void evictExpiringTexts() {
+        while (!expiringTextsById.isEmpty() && getWrittenBytes() + getExpiringBytes() > maxBytes) {
+            releaseExpiringTexts(expiringTextsById.firstKey());
+        }
+    }
+
+    /** Releases each written or expiring dictionary whose id fails {@code isRetained}. */
+    public void retainDictionaries(LongPredicate isRetained) {
         for (long id : List.copyOf(dictionariesById.keySet())) {
-            if (!isWritten.test(id)) {
+            if (!isRetained.test(id)) {
                 Objects.requireNonNull(dictionariesById.remove(id)).releaseMemory();
+            }
+        }
+        for (long id : expiringTextsById.keySet()) {
+            if (!isRetained.test(id)) {
+                releaseExpiringTexts(id);
             }
         }
     }
@@ -161,6 +193,19 @@ public final class ResidentDictionaries implements AutoCloseable {
         return totalBytes;
     }
 
+    private long getExpiringBytes() {
+        return expiringTextsById.values().stream()
+                .mapToLong(EntryArena::getAllocatedBytes)
+                .sum();
+    }
+
+    private void releaseExpiringTexts(long id) {
+        EntryArena arena = expiringTextsById.remove(id);
+        if (arena != null) {
+            arena.releaseReference();
+        }
+    }
+
     private void releaseScannedTexts() {
         replaceScannedTexts(null);
     }
@@ -183,6 +228,10 @@ public final class ResidentDictionaries implements AutoCloseable {
         Dictionary dictionary = dictionariesById.get(state.getId());
         if (dictionary != null && dictionary.arena.tryAcquireReference()) {
             return dictionary.arena;
+        }
+        EntryArena expiring = expiringTextsById.get(state.getId());
+        if (expiring != null && expiring.tryAcquireReference()) {
+            return expiring;
         }
         ScannedTexts texts = findScannedTexts(state);
         return texts != null && texts.arena.tryAcquireReference() ? texts.arena : null;
