@@ -139,9 +139,14 @@ public final class PartitionState implements AutoCloseable {
         return components.records().findRecord(key);
     }
 
+    /** Returns a keyed hash, of which {@link #findRecentRecords} needs only the upper half. */
+    public long hashRecordKey(byte[] key) {
+        return components.records().hashKey(key);
+    }
+
     /** Like {@link #findRecentRecord} for each key, with overlapping cache misses. */
-    public void findRecentRecords(List<byte[]> keys, byte[] @Nullable [] values) {
-        components.records().findRecords(keys, values);
+    public void findRecentRecords(List<byte[]> keys, long[] hashes, byte[] @Nullable [] values) {
+        components.records().findRecords(keys, hashes, values);
     }
 
     /** Applies the committed entry that fills {@code payload} from {@code offset}. */

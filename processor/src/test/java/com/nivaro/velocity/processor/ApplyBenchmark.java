@@ -140,7 +140,8 @@ final class ApplyBenchmark implements AnswerSink {
         for (PreparedWrite write : writes) {
             keys.add(write.getRecordKeys()[0]);
         }
-        state.findRecentRecords(keys, new byte[appendCount][]);
+        state.findRecentRecords(
+                keys, keys.stream().mapToLong(state::hashRecordKey).toArray(), new byte[appendCount][]);
         endPhase(Phase.LOOKUP);
         for (int index = 0; index < appendCount; index++) {
             writes[index].writeCommand(stored[index], time, entry);

@@ -2,6 +2,7 @@ package com.nivaro.velocity.protocol;
 
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.LittleEndian;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
@@ -225,7 +226,15 @@ public final class PackedText {
     }
 
     private static boolean arePackedDigits(byte[] array, int start, int size) {
-        for (int index = start; index < start + size; index++) {
+        int index = start;
+        for (; index + Long.BYTES <= start + size; index += Long.BYTES) {
+            // A digit above 9 has bit 3 set, and bit 2 or bit 1.
+            long digits = LittleEndian.getLong(array, index);
+            if ((digits & (digits << 1 | digits << 2) & 0x8888_8888_8888_8888L) != 0) {
+                return false;
+            }
+        }
+        for (; index < start + size; index++) {
             if ((array[index] & 0xF) > 9 || (array[index] & 0xF0) > 0x90) {
                 return false;
             }

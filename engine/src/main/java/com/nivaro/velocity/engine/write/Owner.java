@@ -76,7 +76,7 @@ public final class Owner {
         state.setClusterLostSinceMillis(host.getLostSinceMillis());
         budget = context.writeBudget().openAccount();
         lookups = new RecordLookups(state, storage, budget);
-        latches = new RecordLatches(context.random().nextLong(), lookups::addWrite);
+        latches = new RecordLatches(state::hashRecordKey, lookups::addWrite);
         proposer = new EntryProposer(context, raft, state, horizonLag, nowNanos);
         logBacklog = new LogBacklog(raft);
         schemaUpdater = new SchemaUpdater(context.schemas(), state, proposer);
@@ -177,8 +177,7 @@ public final class Owner {
         logBacklog.update(nowNanos);
         long deadline = isChangingSchema() ? Instants.NO_DEADLINE : backfiller.poll(writeQueue, nowNanos);
         deadline = Math.min(deadline, lookups.poll(nowNanos));
-        return (((latches.hasAddedWrites() || lookups.hasCompleted()) && clock.isKnown())
-                                || schemaUpdater.canPropose(pendingWeight > 0))
+        return ((lookups.hasCompleted() && clock.isKnown()) || schemaUpdater.canPropose(pendingWeight > 0))
                         && raft.canPropose()
                         && !proposer.isSteppingTime()
                 ? nowNanos
@@ -212,7 +211,7 @@ public final class Owner {
     }
 
     private void addCompletedWrites(long nowNanos) {
-        latches.acquireLatches();
+
         String timeProblem = clock.findProblem(proposer.getLogTime());
         // A disputed time is a lower bound, so it still supports the events that are not ahead of it.
         long supportedTime = clock.isDisputed() ? clock.getTimeMillis() : PreparedWrite.ANY_TIME;

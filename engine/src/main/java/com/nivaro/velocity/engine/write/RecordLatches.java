@@ -1,11 +1,8 @@
 package com.nivaro.velocity.engine.write;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -15,66 +12,52 @@ import org.agrona.collections.Long2ObjectHashMap;
  * com.nivaro.velocity.processor.request.PreparedWrite#getSnapshotCount snapshot}.
  *
  * <p>A <em>latch</em> is the keyed hash of a record's key, with {@link #SHARED} in its lowest bit. Releasing it thus
- * reads no key and no write, which have left the cache by then. A collision only makes a write wait.
+ * reads no key and no write, which have left the cache by then. A collision only makes a write wait. The lookup of
+ * recent records uses the same hash.
  */
 final class RecordLatches {
     private static final long SHARED = 1;
     private static final long EXCLUSIVE_WEIGHT = 1L << 32;
 
-    /** This many writes take their latches together, so that their cache misses overlap. */
-    private static final int BATCH_SIZE = 32;
+    /** The table is checked for spare capacity after this many releases. */
+    private static final int COMPACTION_INTERVAL = 1 << 16;
 
-    private final Hasher64 hasher;
-    private final List<PendingWrite> addedWrites = new ArrayList<>();
+    private static final int MAX_SLOTS_PER_LATCH = 16;
+
+    private final ToLongFunction<byte[]> hashFunction;
 
     /** The number of shared holders, plus {@link #EXCLUSIVE_WEIGHT} for an exclusive one. */
-    private final Long2LongHashMap weightByHash = new Long2LongHashMap(256, 0.3f, 0);
+    private final Long2LongHashMap weightByHash = new Long2LongHashMap(256, 0.4f, 0);
 
     private final Long2ObjectHashMap<ArrayDeque<PendingWrite>> waitersByHash = new Long2ObjectHashMap<>();
     private final Consumer<PendingWrite> acquireListener;
+    private int releaseCount;
+    private int peakLatchCount;
 
-    /** Keeps the compiler from removing loads that only fill the cache. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSink;
-
-    RecordLatches(long hashSeed, Consumer<PendingWrite> acquireListener) {
-        hasher = Hashing.polymurHash2_0(0, hashSeed);
+    RecordLatches(ToLongFunction<byte[]> hashFunction, Consumer<PendingWrite> acquireListener) {
+        this.hashFunction = hashFunction;
         this.acquireListener = acquireListener;
     }
 
-    /** Queues {@code write} for {@link #acquireLatches}. */
+    /** Takes all latches of {@code write} at once, now or when they are free, and then calls the listener. */
     void addWrite(PendingWrite write) {
         int exclusiveCount = write.keys.length - write.snapshotCount;
         for (int index = 0; index < write.keys.length; index++) {
             write.latches[index] =
-                    hasher.hashBytesToLong(write.keys[index]) << 1 | (index < exclusiveCount ? 0 : SHARED);
+                    (hashFunction.applyAsLong(write.keys[index]) & ~SHARED) | (index < exclusiveCount ? 0 : SHARED);
         }
-        addedWrites.add(write);
-        if (addedWrites.size() == BATCH_SIZE) {
-            acquireLatches();
-        }
-    }
-
-    boolean hasAddedWrites() {
-        return !addedWrites.isEmpty();
-    }
-
-    /** Takes all latches of each added write at once, now or when they are free, and then calls the listener. */
-    void acquireLatches() {
-        long sink = 0;
-        for (PendingWrite write : addedWrites) {
-            for (long latch : write.latches) {
-                sink += weightByHash.get(latch >>> 1);
-            }
-        }
-        prefetchSink = sink;
-        for (PendingWrite write : addedWrites) {
+        // A plain append has one exclusive latch, which one probe takes.
+        if (write.keys.length == 1
+                && exclusiveCount == 1
+                && weightByHash.putIfAbsent(write.latches[0] >>> 1, EXCLUSIVE_WEIGHT) == 0) {
+            acquireListener.accept(write);
+        } else {
             acquireOrWait(write);
         }
-        addedWrites.clear();
     }
 
     void releaseLatch(long latch) {
+        compactTableIfDue();
         long hash = latch >>> 1;
         long remainingWeight = weightByHash.remove(hash) - getWeight(latch);
         if (remainingWeight > 0) {
@@ -86,7 +69,18 @@ final class RecordLatches {
 
     void forEachWaiter(Consumer<PendingWrite> action) {
         waitersByHash.values().forEach(waiters -> waiters.forEach(action));
-        addedWrites.forEach(action);
+    }
+
+    /** A table that has grown during an overload would miss the cache from then on. */
+    private void compactTableIfDue() {
+        peakLatchCount = Math.max(peakLatchCount, weightByHash.size());
+        if (++releaseCount == COMPACTION_INTERVAL) {
+            if (weightByHash.capacity() > MAX_SLOTS_PER_LATCH * peakLatchCount) {
+                weightByHash.compact();
+            }
+            releaseCount = 0;
+            peakLatchCount = 0;
+        }
     }
 
     private void acquireOrWait(PendingWrite write) {

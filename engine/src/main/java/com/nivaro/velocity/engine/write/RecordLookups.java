@@ -5,7 +5,7 @@ import com.nivaro.velocity.engine.host.PartitionStorage;
 import com.nivaro.velocity.processor.PartitionState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordLookups {
     /** This many writes are looked up together, so that their cache misses overlap. */
-    private static final int PREFETCH_COUNT = 32;
+    private static final int PREFETCH_COUNT = 64;
 
     private final PartitionState state;
     private final PartitionStorage storage;
@@ -31,6 +31,9 @@ final class RecordLookups {
     /** Apart from the others, so that no authorization waits for a months-old charge. */
     private final LookupQueue oldRecordQueue;
 
+    private final List<PendingWrite> group = new ArrayList<>();
+    private final List<byte[]> groupKeys = new ArrayList<>();
+    private long[] groupHashes = new long[PREFETCH_COUNT];
     private long lastPollNanos = Long.MIN_VALUE;
 
     RecordLookups(PartitionState state, PartitionStorage storage, RecordBudget.Account budget) {
@@ -103,12 +106,13 @@ final class RecordLookups {
 
     private void lookUpLatchedWrites() {
         int count = Math.min(latchedWrites.size(), budget.isExhausted() ? 1 : PREFETCH_COUNT);
-        List<PendingWrite> writes = new ArrayList<>(count);
-        while (writes.size() < count) {
-            writes.add(latchedWrites.remove());
-            writes.getLast().delaysOthers |= budget.isExhausted() && !latchedWrites.isEmpty();
+        while (group.size() < count) {
+            PendingWrite write = latchedWrites.remove();
+            write.delaysOthers |= budget.isExhausted() && !latchedWrites.isEmpty();
+            group.add(write);
         }
-        lookUpInMemory(writes);
+        lookUpInMemory(group);
+        group.clear();
     }
 
     /** Counts the records that {@code write} holds, those that it will read if {@code needsStorage}, and its answer. */
@@ -131,13 +135,19 @@ final class RecordLookups {
      * checkpoint is installed, and the latch keeps the record unchanged.
      */
     private void lookUpInMemory(List<PendingWrite> writes) {
-        List<byte[]> keys = new ArrayList<>(writes.size());
         for (PendingWrite write : writes) {
-            Collections.addAll(keys, write.keys);
+            if (groupKeys.size() + write.keys.length > groupHashes.length) {
+                groupHashes = Arrays.copyOf(groupHashes, 2 * (groupKeys.size() + write.keys.length));
+            }
+            for (int index = 0; index < write.keys.length; index++) {
+                groupHashes[groupKeys.size()] = write.latches[index];
+                groupKeys.add(write.keys[index]);
+            }
         }
-        byte[] @Nullable [] recentValues = new byte[keys.size()][];
-        state.findRecentRecords(keys, recentValues);
-        boolean[] filterMatches = storage.queryRecordFilter(keys);
+        byte[] @Nullable [] recentValues = new byte[groupKeys.size()][];
+        state.findRecentRecords(groupKeys, groupHashes, recentValues);
+        boolean[] filterMatches = storage.queryRecordFilter(groupKeys);
+        groupKeys.clear();
         int keyIndex = 0;
         for (PendingWrite write : writes) {
             boolean needsStorage = false;

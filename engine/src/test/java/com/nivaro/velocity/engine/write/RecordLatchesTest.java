@@ -15,13 +15,12 @@ import org.junit.jupiter.api.Test;
 
 class RecordLatchesTest {
     private final List<PendingWrite> holders = new ArrayList<>();
-    private final RecordLatches latches = new RecordLatches(1, holders::add);
+    private final RecordLatches latches = new RecordLatches(key -> 2L * key[0], holders::add);
 
     @Test
     void grantsOneKeyInArrivalOrder() {
         List<PendingWrite> writes = List.of(createWrite(0, 1), createWrite(0, 1), createWrite(0, 1));
         writes.forEach(latches::addWrite);
-        latches.acquireLatches();
         for (PendingWrite write : writes) {
             assertThat(holders).containsExactly(write);
             releaseLatches(holders.removeFirst());
@@ -33,7 +32,6 @@ class RecordLatchesTest {
     void sharesASnapshotKeyUntilAnExclusiveWriteWaits() {
         List<PendingWrite> writes = List.of(createWrite(1, 7), createWrite(1, 7), createWrite(0, 7), createWrite(1, 7));
         writes.forEach(latches::addWrite);
-        latches.acquireLatches();
         assertThat(holders).isEqualTo(writes.subList(0, 2));
         releaseLatches(holders.removeFirst());
         releaseLatches(holders.removeFirst());
@@ -53,7 +51,6 @@ class RecordLatchesTest {
                 latches.addWrite(createWrite(
                         random.nextInt(2),
                         random.ints(0, 4).distinct().limit(random.nextInt(1, 3)).toArray()));
-                latches.acquireLatches();
                 submittedCount++;
             } else {
                 releaseLatches(holders.remove(random.nextInt(holders.size())));

@@ -16,7 +16,7 @@ public final class RecordGeneration implements AutoCloseable {
     private final Hasher64 hasher;
     private final RecordArena arena = new RecordArena();
     private final RecordIndex index;
-    private final int[] hashes = new int[GROUP_SIZE];
+    private final long[] hashes = new long[GROUP_SIZE];
     private final int[] references = new int[GROUP_SIZE];
     private boolean closed;
 
@@ -58,14 +58,14 @@ public final class RecordGeneration implements AutoCloseable {
     }
 
     /** Like {@link #get(byte[])}, with the {@link #hashKey} of any generation that has the same seed. */
-    public byte @Nullable [] get(int hash, byte[] key) {
+    public byte @Nullable [] get(long hash, byte[] key) {
         requireOpen();
         long entry = index.findEntry(hash, key);
         return entry == RecordIndex.NO_ENTRY ? null : arena.copyValue((int) entry);
     }
 
     /** Overlaps the cache misses of later calls to {@link #get} with the first {@code count} of {@code keyHashes}. */
-    public void prefetchHashes(int[] keyHashes, int count) {
+    public void prefetchHashes(long[] keyHashes, int count) {
         requireOpen();
         index.prefetchHashes(keyHashes, count);
     }
@@ -105,8 +105,7 @@ public final class RecordGeneration implements AutoCloseable {
         }
     }
 
-    public int hashKey(byte[] key, int offset, int length) {
-        int hash = (int) hasher.hashBytesToLong(key, offset, length);
-        return hash == 0 ? 1 : hash;
+    public long hashKey(byte[] key, int offset, int length) {
+        return hasher.hashBytesToLong(key, offset, length);
     }
 }

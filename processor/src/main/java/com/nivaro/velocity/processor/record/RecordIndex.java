@@ -10,7 +10,7 @@ import java.util.Arrays;
  * An extendible hash index over a {@link RecordArena}. The high bits of a hash select a table of one block, and the
  * low bits a slot in it (linear probing). A full table splits alone, so no insert moves more than one block.
  *
- * <p>An entry is a non-zero 32-bit hash followed by a record reference; zero marks an empty slot. Lookups modify nothing.
+ * <p>An entry is the upper half of a key's hash, which is made non-zero, followed by a record reference; zero marks an empty slot. Lookups modify nothing.
  */
 final class RecordIndex {
     static final long NO_ENTRY = 0;
@@ -65,8 +65,8 @@ final class RecordIndex {
         expectedPrefixBits = Integer.SIZE - Integer.numberOfLeadingZeros(expectedEntryCount / MAX_TABLE_ENTRY_COUNT);
     }
 
-    /** Adds {@code count} records, each of which supersedes any earlier one with the same key. No hash may be zero. */
-    void addRecords(int[] hashes, int[] references, int count) {
+    /** Adds {@code count} records, each of which supersedes any earlier one with the same key.  */
+    void addRecords(long[] hashes, int[] references, int count) {
         if (tableCount == 0) {
             directory = new Table[] {new Table(0)};
             addresses = new long[] {directory[0].address};
@@ -74,15 +74,16 @@ final class RecordIndex {
         }
         prefetchHashes(hashes, count);
         for (int i = 0; i < count; i++) {
-            insertEntry((long) hashes[i] << Integer.SIZE | Integer.toUnsignedLong(references[i]));
+            insertEntry((long) shortenHash(hashes[i]) << Integer.SIZE | Integer.toUnsignedLong(references[i]));
         }
     }
 
     /** Returns the newest entry for {@code key}, whose low 32 bits are the record reference, or {@link #NO_ENTRY}. */
-    long findEntry(int hash, byte[] key) {
+    long findEntry(long keyHash, byte[] key) {
         if (tableCount == 0) {
             return NO_ENTRY;
         }
+        int hash = shortenHash(keyHash);
         long tableAddress = addresses[getDirectoryIndex(hash)];
         for (int slot = hash; ; slot++) {
             long entry = RawMemory.getLong(getSlotAddress(tableAddress, slot));
@@ -92,11 +93,12 @@ final class RecordIndex {
         }
     }
 
-    void prefetchHashes(int[] hashes, int count) {
+    void prefetchHashes(long[] hashes, int count) {
         if (tableCount > 0) {
             long sink = 0;
             for (int i = 0; i < count; i++) {
-                sink += RawMemory.getLong(getSlotAddress(addresses[getDirectoryIndex(hashes[i])], hashes[i]));
+                int hash = getHash(hashes[i]);
+                sink += RawMemory.getLong(getSlotAddress(addresses[getDirectoryIndex(hash)], hash));
             }
             prefetchSink = sink;
         }
@@ -179,6 +181,10 @@ final class RecordIndex {
 
     private int getDirectoryIndex(int hash) {
         return (int) (Integer.toUnsignedLong(hash) >>> (Integer.SIZE - directoryBits));
+    }
+
+    private static int shortenHash(long keyHash) {
+        return getHash(keyHash) == 0 ? 1 : getHash(keyHash);
     }
 
     private static int getHash(long entry) {

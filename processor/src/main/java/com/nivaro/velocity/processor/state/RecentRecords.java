@@ -17,7 +17,7 @@ public final class RecentRecords implements AutoCloseable {
     private final long hashSeed;
     private final StateDigest digest;
     private final RecordBatch batch = new RecordBatch();
-    private int[] lookupHashes = {};
+
     private RecordGeneration active;
     private @Nullable RecordGeneration frozen;
     private long activeBytes;
@@ -62,25 +62,23 @@ public final class RecentRecords implements AutoCloseable {
     }
 
     public byte @Nullable [] findRecord(byte[] key) {
-        return findRecord(active.hashKey(key, 0, key.length), key);
+        return findRecord(hashKey(key), key);
+    }
+
+    /** Returns a keyed hash. Only its upper half selects a record. */
+    public long hashKey(byte[] key) {
+        return active.hashKey(key, 0, key.length);
     }
 
     /** Stores the value of each key, or null, at its index in {@code values}. The cache misses overlap. */
-    public void findRecords(List<byte[]> keys, byte[] @Nullable [] values) {
+    public void findRecords(List<byte[]> keys, long[] hashes, byte[] @Nullable [] values) {
         int count = keys.size();
-        if (lookupHashes.length < count) {
-            lookupHashes = new int[2 * count];
-        }
-        for (int index = 0; index < count; index++) {
-            byte[] key = keys.get(index);
-            lookupHashes[index] = active.hashKey(key, 0, key.length);
-        }
-        active.prefetchHashes(lookupHashes, count);
+        active.prefetchHashes(hashes, count);
         if (frozen != null) {
-            frozen.prefetchHashes(lookupHashes, count);
+            frozen.prefetchHashes(hashes, count);
         }
         for (int index = 0; index < count; index++) {
-            values[index] = findRecord(lookupHashes[index], keys.get(index));
+            values[index] = findRecord(hashes[index], keys.get(index));
         }
     }
 
@@ -121,7 +119,7 @@ public final class RecentRecords implements AutoCloseable {
         }
     }
 
-    private byte @Nullable [] findRecord(int hash, byte[] key) {
+    private byte @Nullable [] findRecord(long hash, byte[] key) {
         byte[] value = active.get(hash, key);
         return value != null || frozen == null ? value : frozen.get(hash, key);
     }
