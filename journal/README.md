@@ -54,6 +54,8 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 | | Changes on a live cluster | [Schema changes](design/schema-changes.md) |
 | | Pending versions and backfills | [Pending schemas](design/pending-schemas.md) |
 | Storage | The log | [Write-ahead log](design/write-ahead-log.md) |
+| | Shorter log entries | [Packed entries](design/packed-entries.md) |
+| | The disk load when events begin to expire | [Expiry stall](design/expiry-stall.md) |
 | | Checkpoints | [Checkpoints](design/checkpoints.md) |
 | | The migration from 0.1.0, and native code in the jars | [Native libraries](design/native-libraries.md) |
 | | The store of records | [History store](design/history-store.md) |

@@ -12,6 +12,7 @@ import com.nivaro.velocity.engine.read.PrimaryFreshness;
 import com.nivaro.velocity.engine.read.ReadQueue;
 import com.nivaro.velocity.engine.read.SecondaryFreshness;
 import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.packing.EntryUnpacker;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.PartitionOwner;
@@ -168,7 +169,17 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
 
     @Override
     public void applyEntry(long index, long epoch, byte[] payload, int offset) {
-        appliedBytes += payload.length;
+        if (EntryUnpacker.isPacked(payload, offset)) {
+            EntryUnpacker unpacker = context.unpacker();
+            int unpackedOffset = unpacker.unpackEntry(payload, offset);
+            applyUnpackedEntry(index, epoch, unpacker.getArray(), unpackedOffset);
+        } else {
+            applyUnpackedEntry(index, epoch, payload, offset);
+        }
+    }
+
+    private void applyUnpackedEntry(long index, long epoch, byte[] payload, int offset) {
+        appliedBytes += RaftReplica.PAYLOAD_HEADER_BYTES + payload.length - offset;
         replicaState.recordEntry(index, epoch, payload, offset);
         writes.applyEntry(index, epoch, payload, offset);
         context.schemas().adoptApplied(getState().getSchema());

@@ -8,6 +8,7 @@ import com.nivaro.velocity.client.UnroutedRequestTarget;
 import com.nivaro.velocity.engine.delta.DeltaStreamTarget;
 import com.nivaro.velocity.processor.CheckpointMetadataTarget;
 import com.nivaro.velocity.processor.FeedRecordTarget;
+import com.nivaro.velocity.processor.PackedEntryTarget;
 import com.nivaro.velocity.processor.SchemaChangeTarget;
 import com.nivaro.velocity.processor.WindowChunkTarget;
 import com.nivaro.velocity.processor.schema.CompiledSchemaTarget;
@@ -48,6 +49,7 @@ public final class FuzzTargets {
             "IndexState",
             "Manifest",
             "Metadata",
+            "PackedEntry",
             "PeerFrame",
             "Response",
             "SchemaChange",
@@ -105,6 +107,7 @@ public final class FuzzTargets {
             case "IndexState" -> new IndexStateTarget();
             case "Manifest" -> new ManifestTarget(directory);
             case "Metadata" -> new MetadataTarget();
+            case "PackedEntry" -> new PackedEntryTarget();
             case "PeerFrame" -> new PeerFrameTarget();
             case "Response" -> new ResponseTarget();
             case "SchemaChange" -> new SchemaChangeTarget();

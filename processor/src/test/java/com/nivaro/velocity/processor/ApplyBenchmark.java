@@ -2,6 +2,8 @@ package com.nivaro.velocity.processor;
 
 import com.nivaro.velocity.processor.apply.AnswerSink;
 import com.nivaro.velocity.processor.memory.NativeMemory;
+import com.nivaro.velocity.processor.packing.EntryPacker;
+import com.nivaro.velocity.processor.packing.EntryUnpacker;
 import com.nivaro.velocity.processor.request.PreparedWrite;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
@@ -34,6 +36,7 @@ final class ApplyBenchmark implements AnswerSink {
     private static final int CARD_COUNT = 40_000_000 / 6;
     private static final int MERCHANT_COUNT = 2_000_000 / 6;
     private static final int CHECKPOINT_INTERVAL_EVENTS = 600_000;
+    private static final long FIRST_MERCHANT_ID = 4_000_000_000_000_000L;
     private static final long START_TIME = 1_700_000_000_000L;
     private static final long WINDOW_MILLIS = 300_000;
 
@@ -42,6 +45,8 @@ final class ApplyBenchmark implements AnswerSink {
         LOOKUP,
         WRITE_COMMAND,
         FORWARD_DELTAS,
+        PACK,
+        UNPACK,
         APPLY,
         SWEEP
     }
@@ -53,6 +58,8 @@ final class ApplyBenchmark implements AnswerSink {
     private final ByteWriter entry = new ByteWriter();
     private final ByteWriter batch = new ByteWriter();
     private final ByteWriter answers = new ByteWriter();
+    private final EntryPacker packer = new EntryPacker();
+    private final EntryUnpacker unpacker = new EntryUnpacker();
     private final ByteReader reader = new ByteReader();
     private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     private final boolean hasFraudRules;
@@ -149,12 +156,19 @@ final class ApplyBenchmark implements AnswerSink {
         endPhase(Phase.WRITE_COMMAND);
         forwardDeltas(partition);
         endPhase(Phase.FORWARD_DELTAS);
-        byte[] payload = entry.toByteArray();
+        byte[] payload = packer.packEntry(entry, 0);
+        endPhase(Phase.PACK);
         entryBytes += payload.length;
+        int offset = 0;
+        if (EntryUnpacker.isPacked(payload, 0)) {
+            offset = unpacker.unpackEntry(payload, 0);
+            payload = unpacker.getArray();
+        }
+        endPhase(Phase.UNPACK);
         answers.clear();
         applyHeapBytes -= threads.getCurrentThreadAllocatedBytes();
         phaseStartNanos = System.nanoTime();
-        state.applyEntry(1, payload, 0, isOwner ? this : null);
+        state.applyEntry(1, payload, offset, isOwner ? this : null);
         applyHeapBytes += threads.getCurrentThreadAllocatedBytes();
         endPhase(Phase.APPLY);
         while (state.sweep()) {
@@ -190,7 +204,8 @@ final class ApplyBenchmark implements AnswerSink {
                 != partition);
         requests.writeVarLong(time - random.nextInt(300));
         PackedText.write(
-                requests.writeVarLong(3), "m" + (random.nextInt(20) == 0 ? 0 : drawSkewedRank(MERCHANT_COUNT)));
+                requests.writeVarLong(3),
+                Long.toString(FIRST_MERCHANT_ID + (random.nextInt(20) == 0 ? 0 : drawSkewedRank(MERCHANT_COUNT))));
         requests.writeVarLong(4).writeSignedVarLong((long) Math.exp(8 + random.nextGaussian()));
         if (hasFraudRules) {
             PackedText.write(requests.writeVarLong(7), "c" + card % 50);

@@ -63,7 +63,22 @@ class PackedTextTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"083132", "0e1231", "0a1a", "02", "03", "0500", "04ff", "08c0b1", "0861", "8000", "42123456789012345a", "42c234567890123456", "4a1234567890123456f0"})
+    @ValueSource(
+            strings = {
+                "083132",
+                "0e1231",
+                "0a1a",
+                "02",
+                "03",
+                "0500",
+                "04ff",
+                "08c0b1",
+                "0861",
+                "8000",
+                "42123456789012345a",
+                "42c234567890123456",
+                "4a1234567890123456f0"
+            })
     void rejectsNonCanonicalOrTruncatedEncoding(String hex) {
         assertThatThrownBy(
                         () -> PackedText.validate(new ByteReader(HexFormat.of().parseHex(hex))))

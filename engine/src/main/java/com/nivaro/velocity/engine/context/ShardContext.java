@@ -2,6 +2,8 @@ package com.nivaro.velocity.engine.context;
 
 import com.nivaro.velocity.engine.host.ShardConfig;
 import com.nivaro.velocity.engine.host.ShardHost;
+import com.nivaro.velocity.processor.packing.EntryPacker;
+import com.nivaro.velocity.processor.packing.EntryUnpacker;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
@@ -17,6 +19,8 @@ public record ShardContext(
         PeerMessenger messenger,
         ClockSampler clockSampler,
         SplittableRandom random,
+        EntryPacker packer,
+        EntryUnpacker unpacker,
         RecordBudget writeBudget,
         RecordBudget readBudget,
         TimelineIds timelineIds,
@@ -40,6 +44,8 @@ public record ShardContext(
                 messenger,
                 clockSampler,
                 random,
+                new EntryPacker(),
+                new EntryUnpacker(),
                 new RecordBudget(),
                 new RecordBudget(),
                 new TimelineIds(),

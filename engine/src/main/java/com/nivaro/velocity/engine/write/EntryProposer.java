@@ -8,6 +8,7 @@ import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.aggregate.EvaluationRules;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.SizePrefix;
+import com.nivaro.velocity.processor.packing.EntryPacker;
 import com.nivaro.velocity.processor.state.PartitionLineage;
 import com.nivaro.velocity.processor.state.RetentionHorizon;
 import com.nivaro.velocity.processor.state.TimeSteps;
@@ -44,6 +45,7 @@ public final class EntryProposer implements CommandLog {
     private final PartitionState state;
     private final HorizonLag horizonLag;
     private final ByteWriter openEntry = new ByteWriter();
+    private final EntryPacker packer;
     private final ArrayDeque<ProposedEntry> proposedEntries = new ArrayDeque<>();
     private final List<PendingWrite> openWrites = new ArrayList<>();
     private final LongArrayList openLatches = new LongArrayList();
@@ -59,6 +61,7 @@ public final class EntryProposer implements CommandLog {
 
     EntryProposer(ShardContext context, RaftReplica raft, PartitionState state, HorizonLag horizonLag, long nowNanos) {
         this.raft = raft;
+        packer = context.packer();
         clock = context.clock();
         featureGate = context.host().getFeatureGate();
         this.horizonLag = horizonLag;
@@ -187,7 +190,10 @@ public final class EntryProposer implements CommandLog {
 
     private void proposeEntry(long nowNanos) {
         LittleEndian.putLong(openEntry.getArray(), RaftReplica.PAYLOAD_HEADER_BYTES, logTime);
-        long index = raft.propose(openEntry.toByteArray());
+        long index = raft.propose(
+                featureGate.isActive(Feature.PACKED_ENTRIES)
+                        ? packer.packEntry(openEntry, RaftReplica.PAYLOAD_HEADER_BYTES)
+                        : openEntry.toByteArray());
         EntryAnswers answers = new EntryAnswers(openCommandCount);
         int weight = 0;
         long budgetBytes = 0;

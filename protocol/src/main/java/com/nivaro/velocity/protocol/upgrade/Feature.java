@@ -25,6 +25,8 @@ public enum Feature {
 
     /** A schema can have local keys, and the other constructs that {@code SchemaConstructs} lists. */
     SCORER_CONSTRUCTS(3),
+    /** Log entries omit the bytes that their appends and deltas repeat. */
+    PACKED_ENTRIES(3),
     ;
 
     private final int level;

@@ -1,0 +1,1 @@
+# The disk stall after expiry starts
