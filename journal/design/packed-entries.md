@@ -1,1 +1,12 @@
 # Packed entries
+
+At 1,000,000 authorizations/s a replica wrote 143 bytes per event, and 76 of them were the log. An append of `peak.yaml` is 52 bytes, of which 8 are the same in every row:
+the command's type and length, and the headers of the record key, of three texts and of two fields. A delta is 16 bytes, of which 4 are.
+
+| Option | Saves per event | Verdict |
+|---|---|---|
+| **One template per entry for appends, and one for deltas; the owner packs, and each replica unpacks before it applies** | 11 to 12 B of log and of traffic to each follower | Chosen. Apply, backups and the commands' formats do not change, and the decoder knows no command |
+| A command type for runs of appends | 8 B | Not built: apply needs each record key in one piece, so it would copy as much, on a second path |
+| Masks of constant bits, with `Long.compress` | 14 B less the masks | Not built: times and amounts give rows of several lengths, and their masks would cost more than an entry of 80 rows saves |
+| A general compressor | Not measured | The rest is two random 128-bit values, a merchant, a time and an amount |
+| Packing in the log writer | The same bytes on disk | Not built: three nodes would pack instead of one, between a write and its sync |
