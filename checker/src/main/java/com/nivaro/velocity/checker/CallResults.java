@@ -23,7 +23,7 @@ public record CallResults(int flags) {
         return withFlags(
                 switch (code) {
                     case OUTCOME_UNKNOWN -> UNKNOWN;
-                    case IDENTITY_CONFLICT -> REFUSED | CONFLICT;
+                    case IDENTITY_CONFLICT, EVENT_REJECTED -> REFUSED | CONFLICT;
                     case OVERLOADED, NO_QUORUM -> REFUSED | POSSIBLY_BOUND;
                     default -> REFUSED;
                 });
@@ -48,7 +48,7 @@ public record CallResults(int flags) {
         return hasAny(APPLIED);
     }
 
-    /** Returns whether the write can never take effect. Only a conflict settles an unknown outcome. */
+    /** Returns whether the write can never take effect. Only a conflict or a rejection settles an unknown outcome. */
     public boolean isRefused() {
         return !isAcknowledged() && (hasAny(CONFLICT) || (hasAny(REFUSED) && !hasAny(UNKNOWN)));
     }
@@ -56,7 +56,7 @@ public record CallResults(int flags) {
     /** Given that the write took effect, returns the promise that this breaks, or null. */
     public @Nullable String findEffectViolation() {
         if (hasAny(CONFLICT)) {
-            return "took effect, although a call with this payload ended with identity_conflict";
+            return "took effect, although a call with this payload ended with identity_conflict or event_rejected";
         }
         return hasAny(REFUSED) && !hasAny(APPLIED | UNKNOWN)
                 ? "took effect, although every call was refused or answered as a repetition"

@@ -20,10 +20,11 @@ class CallResultsTest {
 
     @ParameterizedTest
     @EnumSource
-    void settlesAnUnknownOutcomeOnlyByAConflict(ErrorCode code) {
+    void settlesAnUnknownOutcomeOnlyByAConflictOrARejection(ErrorCode code) {
         CallResults results = NONE.withLostAttempt().withError(code);
 
-        assertThat(results.isRefused()).isEqualTo(code == ErrorCode.IDENTITY_CONFLICT);
+        assertThat(results.isRefused())
+                .isEqualTo(code == ErrorCode.IDENTITY_CONFLICT || code == ErrorCode.EVENT_REJECTED);
         assertThat(results.withAnswer(false).findEffectViolation() != null).isEqualTo(results.isRefused());
     }
 

@@ -9,6 +9,7 @@ import com.nivaro.velocity.client.internal.codec.StreamCodec;
 import com.nivaro.velocity.client.internal.routing.Request;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.VelocityException;
@@ -119,15 +120,47 @@ final class DecisionCalls {
         int decisionIndex = stream.getDecisionIndex(request.getDecision());
         ByteWriter body = DecisionRequestBody.beginBody(new ByteWriter(), stream.getId(), decisionIndex);
         int bindingPartition = cluster.writePartitionKey(body, IDEMPOTENCY_KEY_LABEL, idempotencyKey);
-        int keyPartition = cluster.writePartitionKey(body, "key", stream.encodePrimaryKey(request.getKey()));
+        int keyIndex = stream.getDecisionKeyIndex(decisionIndex);
         String eventId = request.getEventId();
-        DecisionRequestBody.beginEventId(body, eventId != null);
-        if (eventId != null) {
-            FieldCodec.writeKey(body, "event_id", eventId);
+        int keyPartition;
+        if (keyIndex == 0) {
+            keyPartition = cluster.writePartitionKey(body, "key", stream.encodePrimaryKey(request.getKey()));
+            DecisionRequestBody.beginEventId(body, eventId != null);
+            if (eventId != null) {
+                FieldCodec.writeKey(body, "event_id", eventId);
+            }
+        } else if (eventId == null) {
+            keyPartition = writeLocalKey(
+                    cluster,
+                    stream,
+                    keyIndex,
+                    request.getKey(),
+                    body,
+                    () -> DecisionRequestBody.beginLocalFields(body, stream.getKeyFieldCount(keyIndex) - 1));
+        } else {
+            throw new VelocityException(
+                    ErrorCode.INVALID_INPUT, "event_id is not accepted by decision " + request.getDecision());
         }
         FieldCodec parameters = stream.getParameters(decisionIndex);
         parameters.writeValues(body, parameters.resolveValues(request.getParameters()));
         return new EncodedDecision(body, bindingPartition, keyPartition);
+    }
+
+    /** Writes the value of a local key, and returns its partition. {@code separatorWriter} runs after the primary key. */
+    private static int writeLocalKey(
+            ClusterMetadata cluster,
+            StreamCodec stream,
+            int keyIndex,
+            String value,
+            ByteWriter body,
+            Runnable separatorWriter) {
+        ByteWriter texts = new ByteWriter();
+        int partition = cluster.writeKeyValue(texts, stream, keyIndex, value);
+        int primaryEnd = PackedText.findEnd(texts.getArray(), 0);
+        body.writeBytes(texts.getArray(), 0, primaryEnd);
+        separatorWriter.run();
+        body.writeBytes(texts.getArray(), primaryEnd, texts.getSize() - primaryEnd);
+        return partition;
     }
 
     /** Binds the idempotency key to the primary key in its own partition, then decides in the primary key's. */
@@ -158,14 +191,17 @@ final class DecisionCalls {
     static CompletableFuture<StateResult> readState(
             Call call, String streamName, String keyName, String key, ReadOptions options) {
         StreamCodec stream = call.cluster().getStream(streamName);
-        if (stream.getKeyIndex(keyName) != 0) {
+        int keyIndex = stream.getKeyIndex(keyName);
+        if (stream.isSecondaryKey(keyIndex)) {
             throw new VelocityException(
                     ErrorCode.UNKNOWN_KEY_NAME,
-                    "key name '%s' is a secondary key; only the primary key, %s, has state"
+                    "key name '%s' is a secondary key; only the primary key, %s, and local keys have state"
                             .formatted(keyName, stream.getKeyLabel(0)));
         }
         ByteWriter query = new ByteWriter().writeVarLong(stream.getId());
-        int keyPartition = call.cluster().writePartitionKey(query, stream.getKeyLabel(0), stream.encodePrimaryKey(key));
+        int keyPartition = keyIndex == 0
+                ? call.cluster().writePartitionKey(query, stream.getKeyLabel(0), stream.encodePrimaryKey(key))
+                : writeLocalKey(call.cluster(), stream, keyIndex, key, query, () -> query.writeVarLong(keyIndex));
         return call.submitRead(
                 FrameType.READ_STATE, keyPartition, false, query, options, (answer, partition, nodeId) -> {
                     ReadHeader header = ReadHeader.read(answer, partition);
@@ -340,7 +376,7 @@ final class DecisionCalls {
                 outcome.time(),
                 stream.getDecisionName(decisionIndex),
                 body.readIdempotencyKey(),
-                stream.formatPrimaryKey(body.readKey()),
+                stream.formatDecisionKey(body),
                 body.readEventId(),
                 stream.getParameters(decisionIndex)
                         .readValues(body.openAt(body.parametersOffset()), new LinkedHashMap<>()),

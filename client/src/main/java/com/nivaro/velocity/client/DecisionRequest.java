@@ -32,7 +32,7 @@ public final class DecisionRequest {
      * Starts a request.
      *
      * @param idempotencyKey takes effect at most once in the whole cluster; a retry must repeat the whole request
-     * @param key the value of the stream's primary key
+     * @param key the value of the stream's primary key, or the joined values of the local key that the decision declares
      */
     public static DecisionRequest of(String decision, String idempotencyKey, String key) {
         return new DecisionRequest(decision, idempotencyKey, key, null, null, null);

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param decisionId the same on every replay; use it as the idempotency key of the payout
  * @param replayed false only for the attempt that executed the decision, whose answer can be lost
  * @param values the mutable fields after the update, as strings, longs and booleans by name
- * @param state the primary key's state fields after the update, likewise
+ * @param state the state fields of the primary key, and of the local keys that the decision uses, after the update
  * @param position where it was decided
  * @param time when it was decided, in epoch milliseconds
  * @param idempotencyKey empty if the decision guarded an append

@@ -121,7 +121,7 @@ public final class VelocityClient implements AutoCloseable {
         return waitFor(() -> readEventAsync(stream, key, id, options));
     }
 
-    /** Reads the state fields of a primary key. One that no decision has set has its default. */
+    /** Reads the state fields of a primary or local key. One that no decision has set has its default. */
     public CompletableFuture<StateResult> readStateAsync(
             String stream, String keyName, String keyValue, ReadOptions options) {
         return calls.startCall(

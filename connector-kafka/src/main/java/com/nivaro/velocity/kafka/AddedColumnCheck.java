@@ -89,7 +89,7 @@ final class AddedColumnCheck {
             throw createCollisionError(record, rejection, probe.columnNames());
         }
         // The cluster checks the identity and the time only after it has validated every field.
-        if (rejection.getCode() != ErrorCode.IDENTITY_CONFLICT && !message.startsWith("time ")) {
+        if (!rejection.getCode().excludesEveryAttempt() && !message.startsWith("time ")) {
             probe = null;
         }
     }

@@ -178,7 +178,7 @@ public final class AppendPipeline<T> {
 
     private void rejectInput(PendingAppend<T> append, VelocityException failure) {
         ErrorCode code = failure.getCode();
-        if (code != ErrorCode.INVALID_INPUT && code != ErrorCode.TOO_LARGE && code != ErrorCode.IDENTITY_CONFLICT) {
+        if (code != ErrorCode.INVALID_INPUT && code != ErrorCode.TOO_LARGE && !code.excludesEveryAttempt()) {
             throw failure;
         }
         if (stopsIfLate.test(append.source)
@@ -196,10 +196,10 @@ public final class AppendPipeline<T> {
                     "%s; this concerns every event, so %s, and run the command again"
                             .formatted(failure.getMessage(), remedy));
         }
-        // Only a conflict proves that an earlier attempt was not applied (docs/develop/guarantees.md).
+        // Only a conflict or a rejection proves that an earlier attempt was not applied (docs/develop/guarantees.md).
         rejectionHandler.accept(
                 append.source,
-                append.hadUnknownOutcome && code != ErrorCode.IDENTITY_CONFLICT
+                append.hadUnknownOutcome && !code.excludesEveryAttempt()
                         ? new VelocityException(
                                 code, failure.getMessage() + "; an earlier attempt may have been applied")
                         : failure);

@@ -158,12 +158,7 @@ class DecisionRulesTest {
             FieldValues event = new FieldValues(stream.fields());
             FieldValues state = new FieldValues(stream.stateFields());
             byte[] fields = {};
-            DecisionEvaluator evaluator = new DecisionEvaluator(
-                    stream,
-                    components.windows().getWindows(0, 0).getResults(),
-                    components.windows().getRules(),
-                    event,
-                    state);
+            DecisionEvaluator evaluator = new DecisionEvaluator(stream, components.windows(), event, state);
             long lowestBytes = Long.MAX_VALUE;
             for (int round = 0; round < 10; round++) {
                 long startBytes = threads.getCurrentThreadAllocatedBytes();

@@ -78,7 +78,13 @@ public final class TestReplica implements AutoCloseable {
     }
 
     public void writeCommand(PreparedWrite write, long time, ByteWriter entry) {
-        write.writeCommand(findRecords(write.getRecordKeys()), time, entry);
+        byte[][] stored = findRecords(write.getRecordKeys());
+        PreparedWrite successor = write.findSuccessor(stored);
+        if (successor != null) {
+            writeCommand(successor, time, entry);
+        } else {
+            write.writeCommand(stored, time, entry);
+        }
     }
 
     public ByteReader executeRead(FrameType type, byte[] body, long asOf) {

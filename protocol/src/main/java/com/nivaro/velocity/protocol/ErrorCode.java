@@ -35,6 +35,8 @@ public enum ErrorCode {
     AGGREGATE_INCOMPLETE(50, 409, true),
     /** The next page of the outcome feed would skip outcomes that have expired. The client reports it, and no node. */
     OUTCOMES_EXPIRED(53, 410, false),
+    /** A decision with {@code if_missing: reject_event} has taken the event's identity. No attempt of the append takes effect. */
+    EVENT_REJECTED(54, 422, false),
     /** The Java client has been closed. No node sends it. */
     CLIENT_CLOSED(51, 503, false),
     /** The thread in a blocking call of the Java client was interrupted. No node sends it. */
@@ -84,6 +86,11 @@ public enum ErrorCode {
     /** Returns whether a client retries within one call, because the cause normally ends within its timeout. */
     public boolean isTransient() {
         return retryable && this != AGGREGATE_INCOMPLETE;
+    }
+
+    /** Returns whether it proves that no attempt with this payload has taken effect or ever will, also one without an answer. */
+    public boolean excludesEveryAttempt() {
+        return this == IDENTITY_CONFLICT || this == EVENT_REJECTED;
     }
 
     /** Returns whether only the Java client reports this code. */

@@ -4,6 +4,7 @@ import com.nivaro.velocity.cli.common.ClientCommand;
 import com.nivaro.velocity.client.DecisionRequest;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.ingest.ValueFormat;
+import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.server.http.ResultJson;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +27,12 @@ public final class DecideCommand extends ClientCommand {
     @Parameters(index = "2..*", paramLabel = "PARAMETER=VALUE")
     private List<String> parameterValues = new ArrayList<>();
 
-    @Option(names = "--key", paramLabel = "VALUE", required = true, description = "The value of the primary key.")
+    @Option(
+            names = "--key",
+            paramLabel = "VALUE",
+            required = true,
+            description =
+                    "The value of the primary key, or the values of the decision's local key, separated by commas.")
     private String key = "";
 
     @Option(names = "--event-id", paramLabel = "ID", description = "The event that the decision reads and updates.")
@@ -45,15 +51,17 @@ public final class DecideCommand extends ClientCommand {
     @Override
     protected Output sendRequests(VelocityClient client) {
         ValueFormat format = values.createFormat();
-        FieldArguments arguments = new FieldArguments(
-                new ConfirmedSchema(client, getTimeout())
-                        .getStream(
-                                stream,
-                                candidate ->
-                                        FieldArguments.hasEveryName(candidate, List.of(), decision, parameterValues)),
-                format);
+        SchemaDescriptor.Stream descriptor = new ConfirmedSchema(client, getTimeout())
+                .getStream(
+                        stream,
+                        candidate -> FieldArguments.hasEveryName(candidate, List.of(), decision, parameterValues));
+        FieldArguments arguments = new FieldArguments(descriptor, format);
+        boolean hasLocalKey = descriptor.decisions().stream()
+                .anyMatch(candidate -> candidate.name().equals(decision) && candidate.keyIndex() > 0);
         DecisionRequest request = DecisionRequest.of(
-                decision, format.parseKey("--idempotency-key", idempotencyKey), format.parseKey("--key", key));
+                decision,
+                format.parseKey("--idempotency-key", idempotencyKey),
+                hasLocalKey ? format.parseCompositeKey("--key", key) : format.parseKey("--key", key));
         if (eventId != null) {
             request = request.withEventId(format.parseKey("--event-id", eventId));
         }

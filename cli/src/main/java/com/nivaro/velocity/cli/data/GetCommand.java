@@ -30,13 +30,13 @@ public final class GetCommand extends ClientCommand {
     @Parameters(
             index = "2",
             paramLabel = "KEY_VALUE",
-            description = "For a composite key, its values separated by commas.")
+            description = "For a composite or local key, its values separated by commas.")
     private String keyValue = "";
 
     @Option(names = "--event-id", paramLabel = "ID", description = "Print this event. KEY_NAME is the primary key.")
     private @Nullable String eventId;
 
-    @Option(names = "--state", description = "Print the state fields. KEY_NAME is the primary key.")
+    @Option(names = "--state", description = "Print the state fields. KEY_NAME is the primary or a local key.")
     private boolean printsState;
 
     @Option(names = "--min-position", paramLabel = "TOKEN", description = "Reflect at least this token. Repeatable.")

@@ -234,11 +234,21 @@ public final class Owner {
                                 + Objects.requireNonNullElse(host.getResourceShortage(), "checkpoints are behind"));
             } else if (timeProblem != null && write.prepared.getRequiredTime() > supportedTime) {
                 refuseWrite(write, ErrorCode.NO_QUORUM, timeProblem);
-            } else {
+            } else if (!tryQueueSuccessor(write)) {
                 fenceCount += write.prepared.addsFence() ? 1 : 0;
                 proposer.addWrite(write, nowNanos);
             }
         }
+    }
+
+    /** See {@link PreparedWrite#findSuccessor}. */
+    private boolean tryQueueSuccessor(PendingWrite write) {
+        PreparedWrite successor = write.prepared.findSuccessor(write.stored);
+        if (successor != null) {
+            completeWrites(write.latches, write.weight, write.budgetBytes);
+            addWrite(new PendingWrite(write, successor));
+        }
+        return successor != null;
     }
 
     private void refuseWrite(PendingWrite write, ErrorCode code, String message) {

@@ -59,6 +59,11 @@ public final class PendingWrite {
         stored = new byte[keys.length][];
     }
 
+    /** Continues the request of {@code predecessor}; see {@link PreparedWrite#findSuccessor}. */
+    PendingWrite(PendingWrite predecessor, PreparedWrite successor) {
+        this(predecessor.request, successor, (predecessor.weight - 1) * BYTES_PER_WEIGHT, predecessor.expectsRecord);
+    }
+
     /**
      * Returns false if it is too late for its next step. In a queue that is longer than the timeout, each
      * write reaches the head just before its deadline and none is answered in time, so one that {@link #delaysOthers}

@@ -2,8 +2,8 @@ package com.nivaro.velocity.processor.aggregate;
 
 import com.nivaro.velocity.processor.definition.DecisionTarget;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
+import com.nivaro.velocity.processor.expression.Member;
 import com.nivaro.velocity.processor.format.CommandType;
-import com.nivaro.velocity.processor.format.DecisionBody;
 import com.nivaro.velocity.processor.window.Lateness;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.processor.window.WindowStore;
@@ -24,7 +24,7 @@ public final class EvaluationRules {
     private boolean isActive;
     private long activationOffset;
 
-    /** By stream: the log time since which its primary key keeps expired entries, or {@link #NO_TIME}. */
+    /** By stream: the log time since which its primary and local keys keep expired entries, or {@link #NO_TIME}. */
     private long[] startTimes = {};
 
     EvaluationRules(PartitionWindows windows) {
@@ -76,21 +76,21 @@ public final class EvaluationRules {
     }
 
     /**
-     * Loads an aggregate of the primary key for a guarded event that is before {@code logTime}, or returns false if the
+     * Loads an aggregate of a primary or local key for a guarded event that is before {@code logTime}, or returns false if the
      * event cannot be checked. A sliding window is read at {@code eventTime}, so that it has the events of every window
      * that contains the event. An event from before the stream had such a guard is checked at that moment.
      */
-    public boolean tryLoadAggregate(DecisionBody request, int aggregateId, long eventTime, long logTime) {
-        int streamId = request.streamId();
-        KeyWindows primary = windows.getWindows(streamId, 0);
-        WindowStore store = primary.getColumns().getStore();
+    public boolean tryLoadAggregate(
+            KeyWindows key, ByteWriter keyValue, int aggregateId, long eventTime, long logTime) {
+        int streamId = key.getDefinition().streamId();
+        WindowStore store = key.getColumns().getStore();
         long asOf = logTime;
         if (store.keepsExpiredEntries()
-                && primary.getResults().getWindow(aggregateId) instanceof TimeWindow.Sliding window) {
+                && key.getResults().getWindow(aggregateId) instanceof TimeWindow.Sliding window) {
             long checkTime = Math.min(Math.max(eventTime, startTimes[streamId]), logTime);
             long oldestTime = logTime - Lateness.computeMaxMillis(window.lengthMillis());
             long freedTime = window.getCutoff(oldestTime);
-            if (lacksEvents(primary, aggregateId, checkTime)
+            if (lacksEvents(key, aggregateId, checkTime)
                     || (window.getCutoff(checkTime) < freedTime
                             && windows.getStatistics(streamId).getEarliestTime() <= freedTime)) {
                 return false;
@@ -98,8 +98,7 @@ public final class EvaluationRules {
             asOf = Math.max(checkTime, oldestTime);
             store.beginEarlierReads(window.lengthMillis(), logTime);
         }
-        primary.getResults()
-                .loadAggregate(aggregateId, request.array(), request.keyOffset(), request.keyLength(), asOf);
+        key.getResults().loadAggregate(aggregateId, keyValue.getArray(), 0, keyValue.getSize(), asOf);
         store.endEarlierReads();
         return true;
     }
@@ -134,9 +133,9 @@ public final class EvaluationRules {
     }
 
     /** Returns whether the aggregate is incomplete at {@code time}, since it was added or log time was set back. */
-    private static boolean lacksEvents(KeyWindows primary, int aggregateId, long time) {
-        List<SchemaProgress.IncompleteAggregate> incomplete = primary.listIncompleteAggregates(time);
-        String name = primary.getDefinition().aggregateNames().get(aggregateId);
+    private static boolean lacksEvents(KeyWindows key, int aggregateId, long time) {
+        List<SchemaProgress.IncompleteAggregate> incomplete = key.listIncompleteAggregates(time);
+        String name = key.getDefinition().aggregateNames().get(aggregateId);
         return !incomplete.isEmpty()
                 && incomplete.stream().anyMatch(aggregate -> aggregate.name().equals(name));
     }
@@ -144,17 +143,21 @@ public final class EvaluationRules {
     private void configureStores() {
         for (int streamId = 0; streamId < startTimes.length; streamId++) {
             boolean keepsEntries = startTimes[streamId] != NO_TIME;
-            ColumnStore columns = windows.getWindows(streamId, 0).getColumns();
-            columns.getStore().setKeepsExpiredEntries(keepsEntries);
-            columns.listCoverages().forEach(coverage -> coverage.setKeepsExpiredEntries(keepsEntries));
+            for (KeyWindows key : windows.listWindows(streamId)) {
+                if (!key.getDefinition().isSecondary()) {
+                    ColumnStore columns = key.getColumns();
+                    columns.getStore().setKeepsExpiredEntries(keepsEntries);
+                    columns.listCoverages().forEach(coverage -> coverage.setKeepsExpiredEntries(keepsEntries));
+                }
+            }
         }
     }
 
     private static boolean hasSlidingGuard(StreamDefinition stream) {
         return stream.decisions().stream()
                 .filter(decision -> decision.target() == DecisionTarget.APPEND)
-                .flatMap(decision -> decision.listAggregateNames().stream())
-                .map(stream.getPrimaryKey()::findAggregate)
+                .flatMap(decision -> decision.listMembers(Member.Variable.AGGREGATES).stream())
+                .map(member -> stream.keys().get(member.keyIndex()).findAggregate(member.getUnqualifiedName()))
                 .anyMatch(aggregate -> aggregate != null && aggregate.window() instanceof TimeWindow.Sliding);
     }
 }

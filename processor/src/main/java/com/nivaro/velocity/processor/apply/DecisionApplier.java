@@ -12,7 +12,6 @@ import com.nivaro.velocity.processor.format.DecisionBody;
 import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.FeedRecord;
 import com.nivaro.velocity.processor.format.FieldValues;
-import com.nivaro.velocity.processor.format.KeyStateRecord;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.state.ApplyProgress;
 import com.nivaro.velocity.processor.state.KeyStateUpdates;
@@ -20,9 +19,11 @@ import com.nivaro.velocity.processor.state.OutcomeFeed;
 import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.processor.state.RecentRecords;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.DecisionAnswer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +49,8 @@ public class DecisionApplier {
     private final DecisionEvaluator evaluator;
     private final FieldValues event;
     private final FieldValues updatedEvent;
-    private final FieldValues state;
+    private final DecisionState state;
+    private final List<DecisionDefinition> decisions;
     private final AppendCommand append = new AppendCommand();
     private final ByteReader reader = new ByteReader();
     private final ByteWriter outcome = new ByteWriter();
@@ -66,24 +68,28 @@ public class DecisionApplier {
         PartitionWindows windows = components.windows();
         event = new FieldValues(stream.fields());
         updatedEvent = new FieldValues(stream.fields());
-        state = new FieldValues(stream.stateFields());
-        evaluator = new DecisionEvaluator(
-                stream, windows.getWindows(streamId, 0).getResults(), windows.getRules(), event, state);
+        state = new DecisionState(stream, components);
+        decisions = stream.decisions();
+        evaluator = new DecisionEvaluator(stream, windows, event, state.getValues());
     }
 
     /** Applies the rest of a {@code CommandType#DECIDE} after {@code body}, and returns the value of the outcome record. */
     public final byte[] applyDecision(DecisionBody body, ByteReader command) {
         loadState(body, command);
+        if (!body.hasEvent()) {
+            state.loadValues(body, null);
+            return storeOutcome(body, evaluateDecision(evaluator, body, 0, progress.getLogTime()), null);
+        }
         if (!command.hasRemaining()) {
-            Verdict verdict = body.hasEvent()
-                    ? Verdict.decline(DecisionDefinition.EVENT_NOT_FOUND)
-                    : evaluateDecision(evaluator, body, 0, progress.getLogTime());
-            return storeOutcome(body, verdict, null);
+            return declineMissingEvent(body, 0);
         }
         byte[] eventKey = body.createEventKey();
         EventRecord record =
                 EventRecord.decode(updates.resolveValue(eventKey, command.readBytes(command.getRemaining())));
-        record.loadFields(event);
+        if (record.isMarker()) {
+            return declineMissingEvent(body, record.conflictTime());
+        }
+        state.loadValues(body, record.loadFields(event));
         Verdict verdict = record.isRejected()
                 ? Verdict.decline(DecisionDefinition.EVENT_REJECTED)
                 : evaluateDecision(evaluator, body, record.time(), progress.getLogTime());
@@ -98,6 +104,21 @@ public class DecisionApplier {
         return storeOutcome(body, verdict, updatedEvent);
     }
 
+    /** {@code markerTime} is the conflict time of the marker that has the event's identity already, or 0. */
+    private byte[] declineMissingEvent(DecisionBody body, long markerTime) {
+        if (decisions.get(body.decisionIndex()).rejectsMissingEvent()) {
+            // No event with a later time has been accepted anywhere yet.
+            long time = Math.max(markerTime, progress.getLogTime() + Limits.MAX_FUTURE_MILLIS);
+            byte[] eventKey = body.createEventKey();
+            byte[] marker = EventRecord.encodeMarker(
+                    time, progress.getEpoch(), progress.getOffset(), progress.getLogTime(), body.decisionIndex());
+            records.putRecord(eventKey, marker);
+            recordEventUpdate(eventKey, marker);
+        }
+        state.loadValues(body, null);
+        return storeOutcome(body, Verdict.decline(DecisionDefinition.EVENT_NOT_FOUND), null);
+    }
+
     /** Applies the {@code CommandType#GUARDED_APPEND} from {@code start} to {@code end}; {@code key} is its primary key. */
     void applyGuardedAppend(byte[] payload, int start, int end, WindowOperation key, @Nullable AnswerSink sink) {
         applyGuard(readGuard(payload, start, end, key), start, key, append, reader, sink);
@@ -108,6 +129,7 @@ public class DecisionApplier {
             byte[] payload, int start, int end, WindowOperation key, String reason, @Nullable AnswerSink sink) {
         DecisionBody body = readGuard(payload, start, end, key);
         event.loadFields(payload, reader.getOffset(), reader.getRemaining());
+        state.loadValues(body, event);
         Verdict verdict = evaluator.evaluateUpdates(body, reason, append.getTime(), progress.getLogTime());
         if (!evaluator.isEventTooLate() && verdict.reason().equals(reason)) {
             applyVerdict(body, verdict, start, key, append, reader, sink);
@@ -116,7 +138,7 @@ public class DecisionApplier {
         }
     }
 
-    /** Loads {@link #append} and {@link #state}, and leaves {@link #reader} at the event's fields. */
+    /** Loads {@link #append} and the snapshot of {@link #state}, and leaves {@link #reader} at the event's fields. */
     private DecisionBody readGuard(byte[] payload, int start, int end, WindowOperation key) {
         int recordKeyEnd = key.keyOffset + key.keyLength;
         append.readHeader(
@@ -140,6 +162,7 @@ public class DecisionApplier {
             ByteReader fields,
             @Nullable AnswerSink sink) {
         event.loadFields(fields.getArray(), fields.getOffset(), fields.getRemaining());
+        state.loadValues(body, event);
         Verdict verdict = evaluateDecision(evaluator, body, header.getTime(), progress.getLogTime());
         if (!evaluator.isEventTooLate()) {
             applyVerdict(body, verdict, start, key, header, fields, sink);
@@ -229,10 +252,7 @@ public class DecisionApplier {
     private void concludeDecision(DecisionBody body, Verdict verdict, @Nullable FieldValues eventValues) {
         byte[] updatedState = verdict.updatedState();
         if (updatedState != null) {
-            byte[] stateKey = body.createStateKey();
-            records.putRecord(stateKey, updatedState);
-            updates.addUpdate(stateKey, progress.getOffset(), updatedState);
-            KeyStateRecord.loadFields(updatedState, state);
+            state.storeValues(body, updatedState);
         }
         outcome.clear();
         CompactOutcome.write(
@@ -240,7 +260,7 @@ public class DecisionApplier {
                 verdict.reason(),
                 loadOutcomeParameters(body),
                 eventValues,
-                state,
+                state.getValues(),
                 components.getSchema().hasNamedDecisionIds(streamId),
                 outcome);
     }
@@ -263,8 +283,8 @@ public class DecisionApplier {
         feed.endExpiringOutcome(streamId, eventTime);
     }
 
-    /** Consumes the snapshot of the key's state. */
+    /** Consumes the snapshot of the keys' state. */
     public final void loadState(DecisionBody body, ByteReader command) {
-        KeyStateRecord.loadFields(updates.resolveSnapshot(body, command), state);
+        state.readSnapshot(body, command);
     }
 }

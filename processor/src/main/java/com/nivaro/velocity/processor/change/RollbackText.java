@@ -18,9 +18,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import org.snakeyaml.engine.v2.common.FlowStyle;
 import org.snakeyaml.engine.v2.nodes.MappingNode;
 import org.snakeyaml.engine.v2.nodes.Node;
 import org.snakeyaml.engine.v2.nodes.NodeTuple;
+import org.snakeyaml.engine.v2.nodes.ScalarNode;
+import org.snakeyaml.engine.v2.nodes.Tag;
 
 /** Writes the schema that restores an earlier version, as far as stored data allows. */
 public final class RollbackText {
@@ -135,12 +138,30 @@ public final class RollbackText {
         for (String section : List.of("fields", "mutable_fields", "state")) {
             stream = mergeFields(stream, latestStream, section, isPending);
         }
+        stream = mergeStateKeys(stream, latestStream);
         for (NodeTuple latestDecision : listMembers(findValue(latestStream, "decisions"))) {
             Node decisions = findValue(stream, "decisions");
             Node decision = findValue(decisions, getName(latestDecision));
             if (decisions != null && decision != null) {
                 Node merged = mergeFields(decision, latestDecision.getValueNode(), "parameters", isPending);
                 stream = withValue(stream, "decisions", withMember(decisions, latestDecision, merged));
+            }
+        }
+        return stream;
+    }
+
+    /** Returns {@code earlierStream} with the local keys of its state fields, which no version can remove. */
+    private static Node mergeStateKeys(Node earlierStream, Node latestStream) {
+        Node stream = earlierStream;
+        NodeTuple latestSection = findMember(latestStream, "local_keys");
+        for (NodeTuple field : listMembers(findValue(stream, "state"))) {
+            NodeTuple key = findValue(field.getValueNode(), "key") instanceof ScalarNode name
+                    ? findMember(findValue(latestStream, "local_keys"), name.getValue())
+                    : null;
+            if (latestSection != null && key != null) {
+                Node keys = Objects.requireNonNullElseGet(
+                        findValue(stream, "local_keys"), () -> new MappingNode(Tag.MAP, List.of(), FlowStyle.BLOCK));
+                stream = withMember(stream, latestSection, withMember(keys, key, key.getValueNode()));
             }
         }
         return stream;

@@ -57,6 +57,12 @@ public final class SchemaChanges {
         compareFields("field", before.fields(), after.fields(), after);
         compareFields("state field", before.stateFields(), after.stateFields(), after);
         for (KeyDefinition key : after.keys()) {
+            String keyName = after.name() + "." + key.name();
+            addDifference(
+                    "key",
+                    keyName,
+                    key.index() >= before.keys().size() || before.hasDroppedKey(key.index()) ? null : keyName,
+                    after.hasDroppedKey(key.index()) ? null : keyName);
             compareKeys(findElement(before.keys(), key.index()), key, after);
         }
         for (int id = 0; id < after.decisions().size(); id++) {
@@ -90,11 +96,6 @@ public final class SchemaChanges {
 
     private void compareKeys(@Nullable KeyDefinition before, KeyDefinition after, StreamDefinition stream) {
         String keyName = stream.name() + "." + after.name();
-        addDifference(
-                "key",
-                keyName,
-                before == null || before.isDropped() ? null : keyName,
-                after.isDropped() ? null : keyName);
         Set<Column> countedColumns =
                 new HashSet<>(KeyWindows.listColumns(beforeSchema.getHistory().listAggregates(after)));
         MemoryEstimate estimate = MemoryEstimate.create(stream.id(), before, partitions);

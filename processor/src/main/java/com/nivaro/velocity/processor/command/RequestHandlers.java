@@ -4,7 +4,9 @@ import com.nivaro.velocity.processor.aggregate.WindowOperation;
 import com.nivaro.velocity.processor.apply.AnswerSink;
 import com.nivaro.velocity.processor.apply.StreamAppliers;
 import com.nivaro.velocity.processor.format.DecisionBody;
+import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
+import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.request.PreparedAppend;
 import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -43,8 +45,15 @@ record RequestHandlers(PartitionComponents components, StreamAppliers streams) {
     }
 
     void applyConflict(ByteReader body, @Nullable AnswerSink sink) {
-        putRecord(body);
-        if (sink != null) {
+        byte[] key = body.readSizedBytes();
+        EventRecord record = EventRecord.decode(body.readBytes(body.getRemaining()));
+        components.records().putRecord(key, record.array());
+        if (sink != null && record.isMarker()) {
+            int streamId = RecordKeys.readStreamId(new ByteReader(key));
+            sink.refuse(
+                    ErrorCode.EVENT_REJECTED,
+                    record.describeRejection(components.getSchema().getStreams().get(streamId)));
+        } else if (sink != null) {
             sink.refuse(ErrorCode.IDENTITY_CONFLICT, PreparedAppend.CONFLICT_MESSAGE);
         }
     }

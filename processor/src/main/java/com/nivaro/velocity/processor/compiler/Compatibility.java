@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,13 +33,16 @@ public final class Compatibility {
                 .toList();
     }
 
-    /** Parses parameters or state fields. {@code previous} is null if {@code parent} is new. */
-    public static List<FieldDefinition> parseFields(
-            YamlValue parent, String section, boolean mutable, @Nullable List<FieldDefinition> previous) {
+    /** Parses the members of {@code section}, each with its id. {@code previous} is null if {@code parent} is new. */
+    static List<FieldDefinition> parseFields(
+            YamlValue parent,
+            String section,
+            String noun,
+            BiFunction<YamlValue, Integer, FieldDefinition> parser,
+            @Nullable List<FieldDefinition> previous) {
         List<FieldDefinition> fields = new ArrayList<>();
-        String noun = mutable ? "state field" : "parameter";
         for (YamlValue declaration : sortById(parent, noun, parent.getMembersOf(section), listNames(previous))) {
-            fields.add(FieldParser.parseField(declaration, fields.size(), mutable));
+            fields.add(parser.apply(declaration, fields.size()));
             requireCompatibleField(declaration, fields.getLast(), previous);
         }
         return List.copyOf(fields);
@@ -135,6 +139,9 @@ public final class Compatibility {
         }
         if (before.sensitive() != after.sensitive()) {
             return "sensitive cannot change: a stored value and its hash would differ";
+        }
+        if (before.keyIndex() != after.keyIndex()) {
+            return "key cannot change: stored values belong to it";
         }
         if (before.mutable() != after.mutable()) {
             return "cannot move between fields and mutable_fields";

@@ -16,14 +16,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses {@code decisions} and {@code required_decision} of a stream. */
 public final class DecisionParser {
+    private final YamlValue stream;
     private final List<FieldDefinition> fields;
     private final List<FieldDefinition> stateFields;
-    private final KeyDefinition primaryKey;
+    private final List<KeyDefinition> keys;
 
-    DecisionParser(List<FieldDefinition> fields, List<FieldDefinition> stateFields, KeyDefinition primaryKey) {
+    DecisionParser(
+            YamlValue stream,
+            List<FieldDefinition> fields,
+            List<FieldDefinition> stateFields,
+            List<KeyDefinition> keys) {
+        this.stream = stream;
         this.fields = fields;
         this.stateFields = stateFields;
-        this.primaryKey = primaryKey;
+        this.keys = keys;
     }
 
     /** Returns the id of the decision that every append must name, or {@link StreamDefinition#NO_DECISION}. */
@@ -45,16 +51,23 @@ public final class DecisionParser {
 
     /** {@code previous} is the decision of that name in the previous version of the schema. */
     public DecisionDefinition parseDecision(YamlValue decision, @Nullable DecisionDefinition previous) {
-        decision.requireKnownKeys("target", "parameters", "require", "update", "on_decline");
+        decision.requireKnownKeys("target", "parameters", "require", "update", "on_decline", "key", "if_missing");
         DecisionTarget target = parseTarget(decision.getMember("target"));
         if (previous != null && previous.target() != target) {
             throw decision.getMember("target")
                     .createError("cannot change, because stored outcomes have it; use another name");
         }
+        int keyIndex = parseKey(decision, target, previous);
         List<FieldDefinition> parameters = Compatibility.parseFields(
-                decision, "parameters", false, previous == null ? null : previous.parameters());
+                decision,
+                "parameters",
+                "parameter",
+                (declaration, id) -> FieldParser.parseField(declaration, id, false),
+                previous == null ? null : previous.parameters());
         ExpressionCompiler compiler = new ExpressionCompiler(
-                Members.listDecisionMembers(target, parameters, fields, stateFields, primaryKey));
+                Members.listDecisionMembers(target, keyIndex, parameters, fields, stateFields, keys));
+        Map<String, String> hints = explainHiddenNames(target, keyIndex);
+        compiler.setHints(hints);
         List<Requirement> requirements = new ArrayList<>();
         for (YamlValue requirement : decision.getElementsOf("require")) {
             requirement.requireKnownKeys("condition", "reason");
@@ -66,6 +79,13 @@ public final class DecisionParser {
         Map<Integer, Expression> stateUpdates = new HashMap<>();
         for (YamlValue update : decision.getMembersOf("update")) {
             if (isStateField(update.name())) {
+                if (!Members.isVisible(
+                        keys.get(FieldParser.resolveField(stateFields, update.name(), update)
+                                .keyIndex()),
+                        target,
+                        keyIndex)) {
+                    throw update.createError(String.valueOf(hints.get(update.name())));
+                }
                 addUpdate(stateFields, update, compiler, stateUpdates);
             } else if (target == DecisionTarget.KEY) {
                 throw update.createError("a decision with target: key can update only a field under state");
@@ -76,6 +96,8 @@ public final class DecisionParser {
         return new DecisionDefinition(
                 decision.name(),
                 target,
+                keyIndex,
+                parseMissingRule(decision, target),
                 parameters,
                 List.copyOf(requirements),
                 Map.copyOf(eventUpdates),
@@ -83,6 +105,53 @@ public final class DecisionParser {
                 parseDeclineUpdates(decision, target, compiler),
                 decision.computeFingerprint(),
                 false);
+    }
+
+    private int parseKey(YamlValue decision, DecisionTarget target, @Nullable DecisionDefinition previous) {
+        if (target != DecisionTarget.KEY && decision.findMember("key") != null) {
+            throw decision.getMember("key")
+                    .createError("only a decision with target: key has it; any other sees all local keys of its event");
+        }
+        int keyIndex = KeyParser.resolveKeyOption(stream, decision, keys);
+        if (previous != null && previous.keyIndex() != keyIndex) {
+            throw decision.createError("key cannot change from %s, because stored outcomes have it; use another name"
+                    .formatted(keys.get(previous.keyIndex()).name()));
+        }
+        return keyIndex;
+    }
+
+    /** Returns whether the decision has {@code if_missing: reject_event}. */
+    private static boolean parseMissingRule(YamlValue decision, DecisionTarget target) {
+        YamlValue rule = decision.findMember("if_missing");
+        if (rule == null) {
+            return false;
+        }
+        if (target != DecisionTarget.EVENT) {
+            throw rule.createError("only a decision with target: event can miss its event");
+        }
+        if (!rule.getText().equals("reject_event")) {
+            throw rule.createError("unknown rule '%s'; expected reject_event".formatted(rule.getText()));
+        }
+        return true;
+    }
+
+    /** Returns, by the name of each key and state field that the decision does not see, why that is so. */
+    private Map<String, String> explainHiddenNames(DecisionTarget target, int keyIndex) {
+        Map<String, String> hints = new HashMap<>();
+        for (KeyDefinition key : keys) {
+            if (Members.isVisible(key, target, keyIndex)) {
+                continue;
+            }
+            String hint = key.isLocal()
+                    ? "a decision with target: key sees the local key %1$s only with key: %1$s".formatted(key.name())
+                    : "a decision sees only the primary key and local_keys, and %s is a secondary key"
+                            .formatted(key.name());
+            hints.put(key.name(), hint);
+            stateFields.stream()
+                    .filter(field -> field.keyIndex() == key.index())
+                    .forEach(field -> hints.put(field.name(), hint));
+        }
+        return hints;
     }
 
     private Map<Integer, Expression> parseDeclineUpdates(

@@ -21,8 +21,10 @@ import dev.cel.compiler.CelCompiler;
 import dev.cel.compiler.CelCompilerBuilder;
 import dev.cel.compiler.CelCompilerFactory;
 import dev.cel.parser.CelStandardMacro;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -79,8 +81,12 @@ public final class ExpressionCompiler {
             Member.Variable.OUTCOME,
             "velocity.Outcome");
 
+    /** Starts the name of the type of {@code aggregates.KEY}. */
+    static final String KEY_TYPE_PREFIX = "velocity.Key.";
+
     private final List<Member> members;
     private final CelCompiler compiler;
+    private Map<String, String> hints = Map.of();
 
     /** {@code members} are those of a filter, or those of a decision, which include {@link Member#NOW}. */
     public ExpressionCompiler(List<Member> members) {
@@ -97,12 +103,15 @@ public final class ExpressionCompiler {
             if (isDeclared && variable == Member.Variable.NOW) {
                 builder.addVar(variable.getSourceName(), SimpleType.INT);
             } else if (isDeclared) {
-                CelType struct = createStruct(variable, members);
-                structs.add(struct);
-                builder.addVar(variable.getSourceName(), struct);
+                builder.addVar(variable.getSourceName(), declareVariable(variable, members, structs));
             }
         }
         compiler = builder.setTypeProvider(new StructTypes(structs.build())).build();
+    }
+
+    /** Sets what the error says about each name that is declared, but is no member of {@code aggregates} or {@code state}. */
+    void setHints(Map<String, String> hintsByName) {
+        hints = hintsByName;
     }
 
     public Expression compileCondition(YamlValue source) {
@@ -123,8 +132,8 @@ public final class ExpressionCompiler {
         try {
             tree = compiler.compile(source.getText()).getAst();
         } catch (CelValidationException exception) {
-            throw source.createError(
-                    "invalid expression: " + exception.getErrors().getFirst().getMessage());
+            String message = exception.getErrors().getFirst().getMessage();
+            throw source.createError("invalid expression: " + message + findHint(message, source.getText()));
         }
         CelType expectedType = toCelType(resultType);
         if (!tree.getResultType().equals(expectedType)) {
@@ -152,12 +161,38 @@ public final class ExpressionCompiler {
         return expression;
     }
 
-    private static CelType createStruct(Member.Variable variable, List<Member> members) {
-        ImmutableMap<String, CelType> types = members.stream()
-                .filter(member -> member.variable() == variable)
-                .collect(ImmutableMap.toImmutableMap(Member::name, member -> toCelType(member.type())));
-        return StructType.create(
-                TYPE_NAMES.get(variable), types.keySet(), name -> Optional.ofNullable(types.get(name)));
+    private String findHint(String message, String text) {
+        return hints.entrySet().stream()
+                .filter(hint -> message.contains("'%s'".formatted(hint.getKey()))
+                        && (text.contains("aggregates." + hint.getKey()) || text.contains("state." + hint.getKey())))
+                .map(hint -> "; " + hint.getValue())
+                .findFirst()
+                .orElse("");
+    }
+
+    /** Adds the type of {@code variable} to {@code structs}, with one for each {@code KEY} of {@code aggregates.KEY.NAME}. */
+    private static CelType declareVariable(
+            Member.Variable variable, List<Member> members, ImmutableList.Builder<CelType> structs) {
+        Map<String, Map<String, CelType>> typesByQualifier = new LinkedHashMap<>();
+        for (Member member : members) {
+            if (member.variable() == variable) {
+                typesByQualifier
+                        .computeIfAbsent(member.getQualifier(), _ -> new LinkedHashMap<>())
+                        .put(member.getUnqualifiedName(), toCelType(member.type()));
+            }
+        }
+        Map<String, CelType> types = Objects.requireNonNullElseGet(typesByQualifier.remove(""), LinkedHashMap::new);
+        // An aggregate of the primary key can have the name of that key, and then keeps it.
+        typesByQualifier.forEach((keyName, keyTypes) -> types.putIfAbsent(
+                keyName, declareStruct(KEY_TYPE_PREFIX + keyName, ImmutableMap.copyOf(keyTypes), structs)));
+        return declareStruct(Objects.requireNonNull(TYPE_NAMES.get(variable)), ImmutableMap.copyOf(types), structs);
+    }
+
+    private static CelType declareStruct(
+            String typeName, ImmutableMap<String, CelType> types, ImmutableList.Builder<CelType> structs) {
+        CelType struct = StructType.create(typeName, types.keySet(), name -> Optional.ofNullable(types.get(name)));
+        structs.add(struct);
+        return struct;
     }
 
     private static CelType toCelType(ValueType type) {

@@ -6,13 +6,15 @@ import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Parses the declaration of a field or parameter: a type name, or a mapping with a type and its options. */
 public final class FieldParser {
     private FieldParser() {}
 
-    public static FieldDefinition parseField(YamlValue declaration, int id, boolean mutable) {
+    /** The caller parses the options {@code otherKeys}. */
+    public static FieldDefinition parseField(YamlValue declaration, int id, boolean mutable, String... otherKeys) {
         FieldType type = parseType(declaration.isScalar() ? declaration : declaration.getMember("type"));
         long min = type == FieldType.BOOL ? 0 : Long.MIN_VALUE;
         long max = type == FieldType.BOOL ? 1 : Long.MAX_VALUE;
@@ -20,13 +22,14 @@ public final class FieldParser {
         boolean sensitive = false;
         YamlValue defaultValue = null;
         if (!declaration.isScalar()) {
+            List<String> knownKeys = new ArrayList<>(List.of("type", "optional", "default"));
             if (type == FieldType.INT) {
-                declaration.requireKnownKeys("type", "optional", "default", "min", "max");
+                knownKeys.addAll(List.of("min", "max"));
             } else if (type == FieldType.STRING) {
-                declaration.requireKnownKeys("type", "optional", "default", "sensitive");
-            } else {
-                declaration.requireKnownKeys("type", "optional", "default");
+                knownKeys.add("sensitive");
             }
+            knownKeys.addAll(List.of(otherKeys));
+            declaration.requireKnownKeys(knownKeys.toArray(String[]::new));
             min = getLongOr(declaration, "min", min);
             max = getLongOr(declaration, "max", max);
             YamlValue optionalValue = declaration.findMember("optional");

@@ -130,19 +130,31 @@ final class InstructionBuilder {
 
     private Instruction buildSelection(CelExpr node) {
         CelExpr.CelSelect select = node.select();
-        Optional<Member> member = findVariable(select.operand())
+        boolean isQualified = select.operand().getKind() == Kind.SELECT && isKey(select.operand());
+        String name = (isQualified ? select.operand().select().field() + "." : "") + select.field();
+        Optional<Member> member = findVariable(
+                        isQualified ? select.operand().select().operand() : select.operand())
                 .flatMap(variable -> members.stream()
                         .filter(candidate -> candidate.variable() == variable
-                                && candidate.name().equals(select.field()))
+                                && candidate.name().equals(name))
                         .findFirst());
         if (member.isPresent()) {
             return Instruction.createAccess(select.testOnly() ? Opcode.HAS_MEMBER : Opcode.MEMBER, member.get());
+        }
+        if (isKey(node) || findVariable(select.operand()).isPresent()) {
+            throw new MalformedDataException(
+                    "the aggregates of a key can be read only as aggregates.%s.NAME".formatted(select.field()));
         }
         Instruction map = buildInstruction(select.operand());
         Instruction key = Instruction.createConstant(ValueType.STRING, select.field());
         return select.testOnly()
                 ? Instruction.createOperation(Opcode.IN, ValueType.BOOL, List.of(key, map))
                 : Instruction.createOperation(Opcode.INDEX, getType(node), List.of(map, key));
+    }
+
+    /** Returns whether {@code node} has the type of {@code aggregates.KEY}. */
+    private boolean isKey(CelExpr node) {
+        return tree.getTypeOrThrow(node.id()).name().startsWith(ExpressionCompiler.KEY_TYPE_PREFIX);
     }
 
     private Instruction buildCall(CelExpr node) {

@@ -48,7 +48,33 @@ final class KeyParser {
                         streamId, keys.size(), key.name(), keyFields, aggregates, localKeys.containsKey(key.name())));
             }
         }
+        localKeys.forEach((name, keyFields) -> {
+            if (!hasMember(stream, "aggregates", name)) {
+                keys.add(new KeyDefinition(streamId, keys.size(), name, keyFields, List.of(), true));
+            }
+        });
         return List.copyOf(keys);
+    }
+
+    /** Returns the index of the key that the option {@code key} of {@code declaration} names, or 0 without that option. */
+    static int resolveKeyOption(YamlValue stream, YamlValue declaration, List<KeyDefinition> keys) {
+        YamlValue reference = declaration.isScalar() ? null : declaration.findMember("key");
+        if (reference == null) {
+            return 0;
+        }
+        return keys.stream()
+                .filter(key -> key.name().equals(reference.getText()))
+                .filter(key -> key.index() == 0 || hasMember(stream, "local_keys", key.name()))
+                .findFirst()
+                .orElseThrow(() -> reference.createError(
+                        "%s is neither the primary key nor declared under local_keys".formatted(reference.getText())))
+                .index();
+    }
+
+    private static boolean hasStateField(YamlValue stream, String keyName) {
+        return stream.getMembersOf("state").stream()
+                .filter(field -> !field.isScalar() && field.findMember("key") != null)
+                .anyMatch(field -> field.getMember("key").getText().equals(keyName));
     }
 
     private static Map<String, List<FieldDefinition>> parseCompositeKeys(
@@ -82,8 +108,8 @@ final class KeyParser {
             if (hasMember(stream, "composite_keys", key.name())) {
                 throw key.createError("the name is already declared under composite_keys");
             }
-            if (!hasMember(stream, "aggregates", key.name())) {
-                throw key.createError("the key is not listed under aggregates");
+            if (!hasMember(stream, "aggregates", key.name()) && !hasStateField(stream, key.name())) {
+                throw key.createError("the key is not listed under aggregates, and no field under state has it");
             }
             if (hasMember(stream, "aggregates", primaryField.name())
                     && hasMember(stream.getMember("aggregates"), primaryField.name(), key.name())) {

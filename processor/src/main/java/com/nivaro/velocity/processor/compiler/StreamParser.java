@@ -36,10 +36,10 @@ final class StreamParser {
             keys = Compatibility.mergeKeys(stream, keys, previous);
         }
         List<FieldDefinition> stateFields =
-                parseStateFields(stream, fields, previous == null ? null : previous.stateFields());
+                parseStateFields(stream, fields, keys, previous == null ? null : previous.stateFields());
         List<DecisionDefinition> decisions = Compatibility.parseDecisions(
                 stream,
-                new DecisionParser(fields, stateFields, keys.getFirst()),
+                new DecisionParser(stream, fields, stateFields, keys),
                 previous == null ? List.of() : previous.decisions());
         return new StreamDefinition(
                 streamId,
@@ -80,12 +80,21 @@ final class StreamParser {
 
     /** A name under {@code update} may be a mutable field or a state field, so the two must not share a name. */
     private static List<FieldDefinition> parseStateFields(
-            YamlValue stream, List<FieldDefinition> fields, @Nullable List<FieldDefinition> previous) {
+            YamlValue stream,
+            List<FieldDefinition> fields,
+            List<KeyDefinition> keys,
+            @Nullable List<FieldDefinition> previous) {
         for (YamlValue declaration : stream.getMembersOf("state")) {
             if (Compatibility.listNames(fields).contains(declaration.name())) {
                 throw declaration.createError("the name is already declared under fields or mutable_fields");
             }
         }
-        return Compatibility.parseFields(stream, "state", true, previous);
+        return Compatibility.parseFields(
+                stream,
+                "state",
+                "state field",
+                (declaration, id) -> FieldParser.parseField(declaration, id, true, "key")
+                        .withKeyIndex(KeyParser.resolveKeyOption(stream, declaration, keys)),
+                previous);
     }
 }

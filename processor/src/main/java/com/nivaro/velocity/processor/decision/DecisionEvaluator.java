@@ -1,7 +1,7 @@
 package com.nivaro.velocity.processor.decision;
 
-import com.nivaro.velocity.processor.aggregate.AggregateResults;
 import com.nivaro.velocity.processor.aggregate.EvaluationRules;
+import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.definition.DecisionDefinition;
 import com.nivaro.velocity.processor.definition.DecisionTarget;
 import com.nivaro.velocity.processor.definition.FieldDefinition;
@@ -29,7 +29,7 @@ public final class DecisionEvaluator {
      *
      * @param reason empty if the decision is approved
      * @param mutableFields those of the event that any decision has set; null unless this one sets one
-     * @param updatedState the value of the key state's record; null unless the decision sets a state field
+     * @param updatedState the value of a key state's record, with the fields of all loaded keys; null unless the decision sets a state field
      */
     public record Verdict(String reason, byte @Nullable [] mutableFields, byte @Nullable [] updatedState) {
         private static final Verdict APPROVED = new Verdict("", null, null);
@@ -66,22 +66,17 @@ public final class DecisionEvaluator {
     private boolean isEventTooLate;
 
     /** The caller loads {@code event}, unless the decision is on a key, and {@code state} before each evaluation. */
-    public DecisionEvaluator(
-            StreamDefinition stream,
-            AggregateResults aggregates,
-            EvaluationRules rules,
-            FieldValues event,
-            FieldValues state) {
+    public DecisionEvaluator(StreamDefinition stream, PartitionWindows windows, FieldValues event, FieldValues state) {
         this.stream = stream;
         this.event = event;
         this.state = state;
-        this.rules = rules;
-        values = new DecisionValues(stream, aggregates, rules, event, state);
+        rules = windows.getRules();
+        values = new DecisionValues(stream, windows, event, state);
         evaluator = new Evaluator(values);
     }
 
     /**
-     * Leaves the loaded totals of the primary key undefined.
+     * Leaves the loaded totals of the primary and local keys undefined.
      *
      * @param eventTime ignored for a decision on a key
      */
@@ -178,6 +173,10 @@ public final class DecisionEvaluator {
         for (FieldDefinition field : fields) {
             Expression update = updates.get(field.id());
             if (update != null) {
+                if (previous.isRemoved(field.id())) {
+                    // The event lacks the local key that has this state field.
+                    throw new EvaluationException(DecisionDefinition.EXPRESSION_ERROR);
+                }
                 if (!tryWriteField(field, evaluateExpression(update))) {
                     throw new EvaluationException(DecisionDefinition.UPDATE_OUT_OF_RANGE);
                 }

@@ -2,11 +2,14 @@ package com.nivaro.velocity.processor.decision;
 
 import com.nivaro.velocity.processor.aggregate.AggregateResults;
 import com.nivaro.velocity.processor.aggregate.EvaluationRules;
+import com.nivaro.velocity.processor.aggregate.KeyWindows;
+import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.expression.Member;
 import com.nivaro.velocity.processor.expression.MemberValues;
 import com.nivaro.velocity.processor.format.DecisionBody;
 import com.nivaro.velocity.processor.format.FieldValues;
+import com.nivaro.velocity.processor.format.LocalKeys;
 import com.nivaro.velocity.processor.window.CalendarWindow;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -16,11 +19,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A reusable view of what the expressions of a stream's decisions read. It loads only the aggregates that they reach. */
 final class DecisionValues implements MemberValues {
-    private static final int NO_AGGREGATE = -1;
 
     private final int primaryKeyId;
     private final EvaluationRules rules;
-    private final AggregateResults aggregates;
+
+    /** By key index. */
+    private final KeyWindows[] keys;
+
+    private final LocalKeys localKeys = new LocalKeys();
     private final FieldValues event;
     private final FieldValues state;
     private final FieldValues[] parametersByDecision;
@@ -32,16 +38,11 @@ final class DecisionValues implements MemberValues {
     /** The time whose period the aggregates must cover: that of a guarded event, or else the log time. */
     private long checkedTime;
 
-    private int loadedAggregateId;
+    private @Nullable Member loadedAggregate;
 
-    DecisionValues(
-            StreamDefinition stream,
-            AggregateResults aggregates,
-            EvaluationRules rules,
-            FieldValues event,
-            FieldValues state) {
-        this.rules = rules;
-        this.aggregates = aggregates;
+    DecisionValues(StreamDefinition stream, PartitionWindows windows, FieldValues event, FieldValues state) {
+        rules = windows.getRules();
+        keys = windows.listWindows(stream.id()).toArray(KeyWindows[]::new);
         this.event = event;
         this.state = state;
         primaryKeyId = stream.getPrimaryKey().field().id();
@@ -56,7 +57,7 @@ final class DecisionValues implements MemberValues {
         eventTime = timeOfEvent;
         logTime = entryLogTime;
         checkedTime = checksEventTime ? timeOfEvent : entryLogTime;
-        loadedAggregateId = NO_AGGREGATE;
+        loadedAggregate = null;
         loadParameters(request);
     }
 
@@ -68,7 +69,7 @@ final class DecisionValues implements MemberValues {
     public Presence loadMember(Member member) {
         int id = member.id();
         return switch (member.variable()) {
-            case AGGREGATES -> loadAggregate(id);
+            case AGGREGATES -> loadAggregate(member);
             case NOW -> Presence.EXACT;
             case PARAMS, EVENT, STATE, OUTCOME ->
                 isIdentity(member) || getFields(member).isPresent(id) ? Presence.EXACT : Presence.ABSENT;
@@ -78,7 +79,7 @@ final class DecisionValues implements MemberValues {
     @Override
     public long getNumber(Member member) {
         return switch (member.variable()) {
-            case AGGREGATES -> aggregates.getNumber(member.id());
+            case AGGREGATES -> getResults(member).getNumber(member.id());
             case NOW -> logTime;
             case PARAMS, EVENT, STATE, OUTCOME ->
                 member.id() == Member.EVENT_TIME ? eventTime : getFields(member).getNumber(member.id());
@@ -88,7 +89,7 @@ final class DecisionValues implements MemberValues {
     @Override
     public ByteReader openText(Member member) {
         if (member.variable() == Member.Variable.AGGREGATES) {
-            ByteWriter text = aggregates.getText(member.id());
+            ByteWriter text = getResults(member).getText(member.id());
             return reader.wrap(text.getArray(), 0, text.getSize());
         }
         if (!isIdentity(member)) {
@@ -102,7 +103,19 @@ final class DecisionValues implements MemberValues {
     }
 
     /** An event that a window no longer covers would pass its limit without counting against it. */
-    private Presence loadAggregate(int aggregateId) {
+    private Presence loadAggregate(Member member) {
+        int aggregateId = member.id();
+        KeyWindows key = keys[member.keyIndex()];
+        AggregateResults aggregates = key.getResults();
+        if (loadedAggregate != null
+                && loadedAggregate.id() == aggregateId
+                && loadedAggregate.keyIndex() == member.keyIndex()) {
+            return aggregates.getPresence(aggregateId);
+        }
+        ByteWriter keyValue = localKeys.findValue(key.getDefinition(), getBody(), event);
+        if (keyValue == null) {
+            return Presence.ABSENT;
+        }
         TimeWindow window = aggregates.getWindow(aggregateId);
         if (checkedTime < logTime && checkedTime <= window.getCutoff(logTime)) {
             return Presence.EXPIRED;
@@ -110,21 +123,18 @@ final class DecisionValues implements MemberValues {
         boolean isInNextPeriod = checkedTime > logTime
                 && window instanceof CalendarWindow
                 && checkedTime >= window.getExpiryTime(logTime);
-        if (aggregateId != loadedAggregateId) {
-            DecisionBody request = getBody();
-            if (checkedTime >= logTime) {
-                aggregates.loadAggregate(
-                        aggregateId,
-                        request.array(),
-                        request.keyOffset(),
-                        request.keyLength(),
-                        isInNextPeriod ? checkedTime : logTime);
-            } else if (!rules.tryLoadAggregate(request, aggregateId, checkedTime, logTime)) {
-                return Presence.EXPIRED;
-            }
-            loadedAggregateId = aggregateId;
+        if (checkedTime >= logTime) {
+            aggregates.loadAggregate(
+                    aggregateId, keyValue.getArray(), 0, keyValue.getSize(), isInNextPeriod ? checkedTime : logTime);
+        } else if (!rules.tryLoadAggregate(key, keyValue, aggregateId, checkedTime, logTime)) {
+            return Presence.EXPIRED;
         }
+        loadedAggregate = member;
         return aggregates.getPresence(aggregateId);
+    }
+
+    private AggregateResults getResults(Member aggregate) {
+        return keys[aggregate.keyIndex()].getResults();
     }
 
     /** Returns whether {@code member} is the event's id, time or primary key, none of which is among its fields. */

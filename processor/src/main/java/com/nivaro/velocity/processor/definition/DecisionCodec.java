@@ -12,14 +12,24 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** The stored form of the decisions of one stream. See {@link SchemaCodec}. */
-record DecisionCodec(List<FieldDefinition> fields, List<FieldDefinition> stateFields, KeyDefinition primaryKey) {
+@SuppressWarnings("EnumOrdinal") // The ordinal of a target is stored.
+record DecisionCodec(List<FieldDefinition> fields, List<FieldDefinition> stateFields, List<KeyDefinition> keys) {
     /** Each condition starts with {@code var} flags, for options such as another key or a shadow mode. */
     private static final int NO_CONDITION_FLAGS = 0;
 
+    // From feature level 3: bits in the target's byte. The {@code var} index of a local key follows that byte.
+    private static final int FLAG_HAS_KEY = 0x40;
+    private static final int FLAG_REJECTS_MISSING_EVENT = 0x80;
+
     static void writeDecision(DecisionDefinition decision, ByteWriter writer) {
         writer.writeString(decision.name())
-                .writeEnum(decision.target())
-                .writeList(decision.parameters(), FieldCodec::writeField)
+                .writeByte(decision.target().ordinal()
+                        | (decision.keyIndex() > 0 ? FLAG_HAS_KEY : 0)
+                        | (decision.rejectsMissingEvent() ? FLAG_REJECTS_MISSING_EVENT : 0));
+        if (decision.keyIndex() > 0) {
+            writer.writeVarLong(decision.keyIndex());
+        }
+        writer.writeList(decision.parameters(), FieldCodec::writeField)
                 .writeList(decision.requirements(), DecisionCodec::writeRequirement);
         writeUpdates(decision.eventUpdates(), writer);
         writeUpdates(decision.stateUpdates(), writer);
@@ -29,12 +39,21 @@ record DecisionCodec(List<FieldDefinition> fields, List<FieldDefinition> stateFi
 
     DecisionDefinition readDecision(ByteReader reader) {
         String name = reader.readString();
-        DecisionTarget target = reader.readEnum(DecisionTarget.class);
+        int header = reader.readByte();
+        boolean hasKey = header == (DecisionTarget.KEY.ordinal() | FLAG_HAS_KEY);
+        boolean rejectsMissingEvent = header == (DecisionTarget.EVENT.ordinal() | FLAG_REJECTS_MISSING_EVENT);
+        int ordinal = hasKey || rejectsMissingEvent ? header & ~(FLAG_HAS_KEY | FLAG_REJECTS_MISSING_EVENT) : header;
+        FieldCodec.requireValid(ordinal < DecisionTarget.values().length, "target code=" + header);
+        DecisionTarget target = DecisionTarget.values()[ordinal];
+        KeyDefinition key = hasKey ? FieldCodec.readReference(reader, keys) : keys.getFirst();
+        FieldCodec.requireValid(key.isLocal() == hasKey, "key of decision " + name);
         List<FieldDefinition> parameters = FieldCodec.readFields(reader);
-        List<Member> members = Members.listDecisionMembers(target, parameters, fields, stateFields, primaryKey);
+        List<Member> members = Members.listDecisionMembers(target, key.index(), parameters, fields, stateFields, keys);
         return new DecisionDefinition(
                 name,
                 target,
+                key.index(),
+                rejectsMissingEvent,
                 parameters,
                 reader.readList(input -> readRequirement(input, members)),
                 readUpdates(reader, fields, members),

@@ -13,6 +13,8 @@ import java.util.stream.Stream;
 /**
  * A declared decision. Every expression is evaluated on the values from before any update.
  *
+ * @param keyIndex the local key that a decision with {@code target: key} acts on, and otherwise 0
+ * @param rejectsMissingEvent whether it takes the identity of an absent event, so that no append can store that event
  * @param requirements checked in order; the first that is false declines
  * @param eventUpdates on approval, by id of a mutable field
  * @param stateUpdates on approval, by id of a state field
@@ -23,6 +25,8 @@ import java.util.stream.Stream;
 public record DecisionDefinition(
         String name,
         DecisionTarget target,
+        int keyIndex,
+        boolean rejectsMissingEvent,
         List<FieldDefinition> parameters,
         List<Requirement> requirements,
         Map<Integer, Expression> eventUpdates,
@@ -48,16 +52,23 @@ public record DecisionDefinition(
     /** A condition of approval, and the reason reported if it is false. */
     public record Requirement(Expression condition, String reason) {}
 
-    /** Returns the names of the primary key's aggregates that the expressions read. */
-    public List<String> listAggregateNames() {
+    /** Returns the names of the aggregates of one key that the expressions read. */
+    public List<String> listAggregateNames(int aggregateKeyIndex) {
+        return listMembers(Member.Variable.AGGREGATES).stream()
+                .filter(member -> member.keyIndex() == aggregateKeyIndex)
+                .map(Member::getUnqualifiedName)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** Returns the members of {@code variable} that the expressions read. */
+    public List<Member> listMembers(Member.Variable variable) {
         return Stream.concat(
                         requirements.stream().map(Requirement::condition),
                         Stream.of(eventUpdates, stateUpdates, declineUpdates)
                                 .flatMap(updates -> updates.values().stream()))
-                .flatMap(expression -> expression.listMembers(Member.Variable.AGGREGATES).stream())
-                .map(Member::name)
-                .distinct()
-                .sorted()
+                .flatMap(expression -> expression.listMembers(variable).stream())
                 .toList();
     }
 
@@ -65,6 +76,8 @@ public record DecisionDefinition(
         return new DecisionDefinition(
                 name,
                 target,
+                keyIndex,
+                rejectsMissingEvent,
                 newParameters,
                 requirements,
                 eventUpdates,
@@ -77,7 +90,17 @@ public record DecisionDefinition(
     /** The fingerprint of a served decision lacks the parameters that a pending version has added. */
     public DecisionDefinition withoutFingerprint() {
         return new DecisionDefinition(
-                name, target, parameters, requirements, eventUpdates, stateUpdates, declineUpdates, 0, isDropped);
+                name,
+                target,
+                keyIndex,
+                rejectsMissingEvent,
+                parameters,
+                requirements,
+                eventUpdates,
+                stateUpdates,
+                declineUpdates,
+                0,
+                isDropped);
     }
 
     public boolean hasSameCompiledForm(DecisionDefinition other) {
@@ -91,12 +114,13 @@ public record DecisionDefinition(
     }
 
     public DecisionDefinition toDropped() {
-        return new DecisionDefinition(name, target, parameters, List.of(), Map.of(), Map.of(), Map.of(), 0, true);
+        return new DecisionDefinition(
+                name, target, keyIndex, false, parameters, List.of(), Map.of(), Map.of(), Map.of(), 0, true);
     }
 
     SchemaDescriptor.Decision toDescriptor() {
         return new SchemaDescriptor.Decision(
-                name, parameters.stream().map(FieldDefinition::toDescriptor).toList());
+                name, parameters.stream().map(FieldDefinition::toDescriptor).toList(), keyIndex);
     }
 
     /** Returns the reasons with which this decision can decline an append. */

@@ -7,7 +7,7 @@ package com.nivaro.velocity.processor.definition;
 public enum DecisionTarget {
     /** A stored event. An idempotency key deduplicates the request. */
     EVENT,
-    /** A primary key, without an event. An idempotency key deduplicates the request. */
+    /** A primary or local key, without an event. An idempotency key deduplicates the request. */
     KEY,
     /** The event that is being appended, whose identity deduplicates the request. */
     APPEND

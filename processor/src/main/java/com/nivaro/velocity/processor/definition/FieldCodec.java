@@ -12,6 +12,11 @@ import java.util.stream.IntStream;
 
 /** The stored form of fields, and of lists whose index is an id. See {@link SchemaCodec}. */
 public final class FieldCodec {
+    private static final int FLAG_HAS_DEFAULT = 1;
+
+    /** From feature level 3: the {@code var} index of a local key ends the field. */
+    private static final int FLAG_HAS_KEY = 2;
+
     private FieldCodec() {}
 
     static void writeField(FieldDefinition field, ByteWriter writer) {
@@ -22,10 +27,13 @@ public final class FieldCodec {
                 .writeBoolean(field.sensitive())
                 .writeSignedVarLong(field.min())
                 .writeSignedVarLong(field.max())
-                .writeBoolean(field.hasDefault())
+                .writeByte((field.hasDefault() ? FLAG_HAS_DEFAULT : 0) | (field.keyIndex() > 0 ? FLAG_HAS_KEY : 0))
                 .writeSignedVarLong(field.defaultNumber());
         if (field.defaultText() != null) {
             writer.writeBytes(field.defaultText());
+        }
+        if (field.keyIndex() > 0) {
+            writer.writeVarLong(field.keyIndex());
         }
     }
 
@@ -59,10 +67,14 @@ public final class FieldCodec {
         boolean sensitive = reader.readBoolean();
         long min = reader.readSignedVarLong();
         long max = reader.readSignedVarLong();
-        boolean hasDefault = reader.readBoolean();
+        int flags = reader.readByte();
+        requireValid(flags <= (FLAG_HAS_DEFAULT | FLAG_HAS_KEY), "field with flags=" + flags);
+        boolean hasDefault = (flags & FLAG_HAS_DEFAULT) != 0;
         long number = reader.readSignedVarLong();
         byte[] text = hasDefault && type == FieldType.STRING ? readText(reader) : null;
-        return new FieldDefinition(id, name, type, required, mutable, sensitive, min, max, hasDefault, number, text);
+        int keyIndex = (flags & FLAG_HAS_KEY) == 0 ? 0 : reader.readVarInt();
+        return new FieldDefinition(
+                id, name, type, required, mutable, sensitive, min, max, hasDefault, number, text, keyIndex);
     }
 
     private static byte[] readText(ByteReader reader) {

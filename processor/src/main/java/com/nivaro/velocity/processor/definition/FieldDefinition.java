@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param sensitive whether clients replace its value by a keyed hash
  * @param defaultNumber the default of a field that is not a string, or 0
  * @param defaultText the default of a string field in the {@code text} encoding
+ * @param keyIndex the local key that has this state field, and otherwise 0
  */
 public record FieldDefinition(
         int id,
@@ -27,7 +28,38 @@ public record FieldDefinition(
         long max,
         boolean hasDefault,
         long defaultNumber,
-        byte @Nullable [] defaultText) {
+        byte @Nullable [] defaultText,
+        int keyIndex) {
+    public FieldDefinition(
+            int id,
+            String name,
+            FieldType type,
+            boolean required,
+            boolean mutable,
+            boolean sensitive,
+            long min,
+            long max,
+            boolean hasDefault,
+            long defaultNumber,
+            byte @Nullable [] defaultText) {
+        this(id, name, type, required, mutable, sensitive, min, max, hasDefault, defaultNumber, defaultText, 0);
+    }
+
+    public FieldDefinition withKeyIndex(int newKeyIndex) {
+        return new FieldDefinition(
+                id,
+                name,
+                type,
+                required,
+                mutable,
+                sensitive,
+                min,
+                max,
+                hasDefault,
+                defaultNumber,
+                defaultText,
+                newKeyIndex);
+    }
 
     public boolean isText() {
         return type == FieldType.STRING;

@@ -39,27 +39,47 @@ public final class Members {
         return members;
     }
 
+    /** Returns whether a decision sees the aggregates and the state of {@code key}. {@code keyIndex} is its own key. */
+    public static boolean isVisible(KeyDefinition key, DecisionTarget target, int keyIndex) {
+        return key.index() == 0 || (key.isLocal() && (target != DecisionTarget.KEY || key.index() == keyIndex));
+    }
+
     public static List<Member> listDecisionMembers(
             DecisionTarget target,
+            int keyIndex,
             List<FieldDefinition> parameters,
             List<FieldDefinition> fields,
             List<FieldDefinition> stateFields,
-            KeyDefinition primaryKey) {
+            List<KeyDefinition> keys) {
         List<Member> members = new ArrayList<>(target == DecisionTarget.KEY ? List.of() : listEventMembers(fields));
         members.add(Member.NOW);
         addFields(Variable.PARAMS, parameters, members);
-        addFields(Variable.STATE, stateFields, members);
-        for (AggregateDefinition aggregate : primaryKey.aggregates()) {
+        addFields(
+                Variable.STATE,
+                stateFields.stream()
+                        .filter(field -> isVisible(keys.get(field.keyIndex()), target, keyIndex))
+                        .toList(),
+                members);
+        KeyDefinition primaryKey = keys.getFirst();
+        addAggregates(primaryKey, "", members);
+        keys.stream()
+                .filter(key -> isVisible(key, target, keyIndex))
+                .forEach(key -> addAggregates(key, key.name() + ".", members));
+        return members;
+    }
+
+    private static void addAggregates(KeyDefinition key, String prefix, List<Member> members) {
+        for (AggregateDefinition aggregate : key.aggregates()) {
             ValueType type = getValueType(aggregate);
             FieldDefinition field = aggregate.field();
             members.add(new Member(
                     Variable.AGGREGATES,
-                    aggregate.name(),
-                    primaryKey.aggregateNames().indexOf(aggregate.name()),
+                    prefix + aggregate.name(),
+                    key.aggregateNames().indexOf(aggregate.name()),
                     type,
-                    type == ValueType.STRING && field != null && field.sensitive()));
+                    type == ValueType.STRING && field != null && field.sensitive(),
+                    key.index()));
         }
-        return members;
     }
 
     public static ValueType getValueType(FieldDefinition field) {
@@ -81,7 +101,8 @@ public final class Members {
 
     private static void addFields(Variable variable, List<FieldDefinition> fields, List<Member> members) {
         for (FieldDefinition field : fields) {
-            members.add(new Member(variable, field.name(), field.id(), getValueType(field), field.sensitive()));
+            members.add(new Member(
+                    variable, field.name(), field.id(), getValueType(field), field.sensitive(), field.keyIndex()));
         }
     }
 }

@@ -148,8 +148,13 @@ public final class SchemaCodec {
                                                 == keys.getFirst().field().id()),
                 "list of keys");
         List<FieldDefinition> stateFields = FieldCodec.readFields(reader);
+        FieldCodec.requireValid(
+                stateFields.stream()
+                        .allMatch(field -> field.keyIndex() < keys.size()
+                                && !keys.get(field.keyIndex()).isSecondary()),
+                "key of a state field");
         List<DecisionDefinition> decisions =
-                reader.readList(new DecisionCodec(fields, stateFields, keys.getFirst())::readDecision);
+                reader.readList(new DecisionCodec(fields, stateFields, keys)::readDecision);
         int requiredDecisionIndex = reader.readVarInt() - 1;
         FieldCodec.requireValid(requiredDecisionIndex < decisions.size(), "required decision");
         return new StreamDefinition(

@@ -19,6 +19,15 @@ public final class SchemaConstructs {
                 }
                 key.aggregates().forEach(aggregate -> addConstructs(aggregate, names));
             }
+            for (DecisionDefinition decision : stream.decisions()) {
+                if (decision.rejectsMissingEvent()) {
+                    names.add("if_missing");
+                }
+                if (decision.listMembers(Member.Variable.AGGREGATES).stream()
+                        .anyMatch(member -> !member.getQualifier().isEmpty())) {
+                    names.add("aggregates.KEY.NAME");
+                }
+            }
         }
         return List.copyOf(names);
     }

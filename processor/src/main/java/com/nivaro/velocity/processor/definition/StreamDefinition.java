@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.definition;
 
+import com.nivaro.velocity.processor.expression.Member;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.hashing.HashAlgorithm;
 import java.util.List;
@@ -7,7 +8,7 @@ import java.util.List;
 /**
  * A stream of events. The index of a field, key or decision is its id, and the first key is the primary key.
  *
- * @param stateFields the values that decisions keep for each primary key
+ * @param stateFields the values that decisions keep for each value of the primary key or of a local key
  * @param requiredDecisionIndex the decision that every append must name, or {@link #NO_DECISION}
  * @param retentionMillis how long after its time an event is stored, or {@link #NO_RETENTION}
  * @param hashAlgorithm of its sensitive values; it never changes
@@ -31,8 +32,26 @@ public record StreamDefinition(
         return keys.getFirst();
     }
 
-    public boolean hasState() {
-        return !stateFields.isEmpty();
+    public boolean hasState(int keyIndex) {
+        return stateFields.stream().anyMatch(field -> field.keyIndex() == keyIndex);
+    }
+
+    /** Returns the local keys whose state {@code decision} loads: those that it reads or updates, and its own key. */
+    public List<KeyDefinition> listLocalStateKeys(DecisionDefinition decision) {
+        List<Member> readFields = decision.listMembers(Member.Variable.STATE);
+        return stateFields.stream()
+                .filter(field -> field.keyIndex() == decision.keyIndex()
+                        || decision.stateUpdates().containsKey(field.id())
+                        || readFields.stream().anyMatch(member -> member.id() == field.id()))
+                .map(field -> keys.get(field.keyIndex()))
+                .filter(KeyDefinition::isLocal)
+                .distinct()
+                .toList();
+    }
+
+    /** Returns whether the key at {@code keyIndex} has neither aggregates nor state any more. */
+    public boolean hasDroppedKey(int keyIndex) {
+        return keys.get(keyIndex).isDropped() && !hasState(keyIndex);
     }
 
     public boolean hasRetention() {

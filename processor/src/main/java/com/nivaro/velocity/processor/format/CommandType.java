@@ -64,14 +64,14 @@ public enum CommandType {
     V010_GUARDED_APPEND(31, Offset.NEXT, END_WRITES),
 
     /**
-     * A new decision on an event or a key: the sized decision body, a snapshot of {@code KeyStateUpdates}, then the
-     * event's record value unless there is none.
+     * A new decision on an event or a key: the sized decision body, a snapshot of {@code KeyStateUpdates}, the sized
+     * state of each local key that the decision uses, then the event's record value unless there is none.
      */
     DECIDE(33, Offset.NEXT, END_WRITES),
 
     /**
      * A new event with a decision: the body of an {@link #APPEND}, with the {@code var} decision, its sized parameters and
-     * a snapshot in front of the fields. It is refused when it is applied if the decision needs a window that no longer covers the event.
+     * a snapshot, with the state of local keys, in front of the fields. It is refused when it is applied if the decision needs a window that no longer covers the event.
      */
     GUARDED_APPEND(34, Offset.NEXT, END_WRITES),
 

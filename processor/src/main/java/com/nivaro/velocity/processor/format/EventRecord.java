@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.format;
 
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.Arrays;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * signed} difference from the time to the log time of the append, the {@code var} conflict time, the mutable {@code fields} that a decision has set, the outcome of the decision that guarded
  * its append (a {@link CompactOutcome}, or an {@link OutcomeRecord} from 0.1.0), and last the {@code fields} as sent. The log time, the conflict time, the mutable fields and the outcome are present if
  * flagged; the last two each have a {@code var} length.
+ *
+ * <p>A <em>marker</em> holds the identity of an event that a decision with {@code if_missing: reject_event} did not find. It is a
+ * rejected event without an outcome, whose only field is the number of that decision.
  *
  * @param logTime {@link #NO_LOG_TIME} for an event that release 0.1.0 stored
  * @param conflictTime the highest time of this event and of the requests that were refused as conflicts with it. The
@@ -73,7 +77,7 @@ public record EventRecord(
     /** Decodes a stored value. An expired record is absent, whether or not this replica has deleted it yet. */
     public static @Nullable EventRecord findRetained(byte @Nullable [] value, long expiredTime) {
         EventRecord event = value == null ? null : decode(value);
-        return event == null || event.time() <= expiredTime ? null : event;
+        return event == null || (event.isMarker() ? event.conflictTime : event.time) <= expiredTime ? null : event;
     }
 
     /** Writes the part of the record of a plain append that precedes its fields. */
@@ -102,11 +106,30 @@ public record EventRecord(
         value.writeVarLong(outcome.getSize()).writeBytes(outcome.getArray(), 0, outcome.getSize());
     }
 
+    /** Returns a marker that expires like an event of {@code time}. */
+    public static byte[] encodeMarker(long time, long epoch, long offset, long logTime, int decisionIndex) {
+        ByteWriter value = new ByteWriter();
+        writeHeader(FLAG_LOG_TIME | FLAG_REJECTED, time, epoch, offset, logTime, value);
+        return value.writeVarLong(0).writeSignedVarLong(decisionIndex).toByteArray();
+    }
+
+    public boolean isMarker() {
+        return (flags & (FLAG_REJECTED | FLAG_OUTCOME)) == FLAG_REJECTED;
+    }
+
+    /** Returns the message with which this marker refuses an append to {@code stream}. */
+    public String describeRejection(StreamDefinition stream) {
+        int decisionIndex =
+                (int) new ByteReader(array, fieldsOffset + 1, array.length - fieldsOffset - 1).readSignedVarLong();
+        return "decision %s arrived before this event and has rejected it; do not send it again, also not with a new id"
+                .formatted(stream.decisions().get(decisionIndex).name());
+    }
+
     public boolean hasExplicitTime() {
         return (flags & FLAG_EXPLICIT_TIME) != 0;
     }
 
-    /** Returns whether the event is stored only to deduplicate its declined append, and counts in no aggregate. */
+    /** Returns whether it is a marker or only deduplicates its declined append, and so counts in no aggregate. */
     public boolean isRejected() {
         return (flags & FLAG_REJECTED) != 0;
     }

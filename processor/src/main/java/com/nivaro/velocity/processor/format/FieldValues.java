@@ -12,7 +12,7 @@ public final class FieldValues {
 
     private final FieldDefinition[] fields;
     private final long[] numbers;
-    /** The {@link #loadCount} at which each field was last stored, so that a load resets nothing. */
+    /** The {@link #loadCount} at which each field was last stored, or its negation if it was removed, so that a load resets nothing. */
     private final long[] loadNumbers;
 
     /** The index of each stored text in {@link #array}, or the complement of its index in {@link #overlayArray}. */
@@ -55,7 +55,21 @@ public final class FieldValues {
     }
 
     public boolean isPresent(int id) {
-        return isStored(id) || fields[id].hasDefault();
+        return isStored(id) || (fields[id].hasDefault() && loadNumbers[id] != -loadCount);
+    }
+
+    /** Makes the state fields of the key at {@code keyIndex} absent until the next load, also those with a default. */
+    public void removeFieldsOfKey(int keyIndex) {
+        for (FieldDefinition field : fields) {
+            if (field.keyIndex() == keyIndex) {
+                loadNumbers[field.id()] = -loadCount;
+            }
+        }
+    }
+
+    /** Returns whether {@link #removeFieldsOfKey} has removed the field. */
+    public boolean isRemoved(int id) {
+        return loadNumbers[id] == -loadCount;
     }
 
     /** Returns whether the field has a value other than by default. */

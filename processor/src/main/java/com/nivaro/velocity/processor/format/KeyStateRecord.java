@@ -19,16 +19,30 @@ public final class KeyStateRecord {
         return new ByteWriter().writeByte(VERSION).writeBytes(fields).toByteArray();
     }
 
-    /** Returns the stored values and the defaults. */
-    public static FieldValues decodeValue(StreamDefinition stream, byte @Nullable [] value) {
-        return loadFields(value == null ? EMPTY : value, new FieldValues(stream.stateFields()));
+    /** Returns the stored values and the defaults of the key at {@code keyIndex}. */
+    public static FieldValues decodeValue(StreamDefinition stream, int keyIndex, byte @Nullable [] value) {
+        FieldValues values = loadFields(value == null ? EMPTY : value, new FieldValues(stream.stateFields()));
+        stream.keys().stream()
+                .filter(key -> key.index() != keyIndex)
+                .forEach(key -> values.removeFieldsOfKey(key.index()));
+        return values;
+    }
+
+    /** Writes the {@code fields} of a record's value. */
+    public static void copyFields(byte[] value, ByteWriter fields) {
+        requireVersion(value);
+        fields.writeBytes(value, 1, value.length - 1);
+    }
+
+    private static void requireVersion(byte[] value) {
+        if (value.length == 0 || value[0] != VERSION) {
+            FormatVersions.readVersion(new ByteReader(value), VERSION, "key state record");
+        }
     }
 
     /** Loads the stored values and the defaults into {@code values}, and returns it. */
     public static FieldValues loadFields(byte[] value, FieldValues values) {
-        if (value.length == 0 || value[0] != VERSION) {
-            FormatVersions.readVersion(new ByteReader(value), VERSION, "key state record");
-        }
+        requireVersion(value);
         values.loadFields(value, 1, value.length - 1);
         return values;
     }

@@ -1,5 +1,7 @@
 package com.nivaro.velocity.processor.format;
 
+import com.nivaro.velocity.processor.definition.KeyDefinition;
+import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.nio.ByteBuffer;
@@ -48,6 +50,20 @@ public final class RecordKeys {
     /** Returns the key of the state of a {@code text} primary key. */
     public static byte[] createStateKey(int streamId, byte[] array, int keyOffset, int keyLength) {
         return createKey(streamId, KIND_STATE, array, keyOffset, keyLength);
+    }
+
+    /** The same for the value of any key with state. That of a local key has its {@code var} index after the primary key. */
+    public static byte[] createStateKey(KeyDefinition key, byte[] array, int valueOffset, int valueLength) {
+        if (!key.isLocal()) {
+            return createStateKey(key.streamId(), array, valueOffset, valueLength);
+        }
+        int primaryEnd = PackedText.findEnd(array, valueOffset);
+        return new ByteWriter(2 * MAX_HEADER_BYTES + valueLength)
+                .writeVarLong((long) key.streamId() << KIND_BITS | KIND_STATE)
+                .writeBytes(array, valueOffset, primaryEnd - valueOffset)
+                .writeVarLong(key.index())
+                .writeBytes(array, primaryEnd, valueOffset + valueLength - primaryEnd)
+                .toByteArray();
     }
 
     /** Writes the key in {@code FirstAnswers} for the event key from {@code start} to {@code end}. */

@@ -2,6 +2,7 @@ package com.nivaro.velocity.processor.request;
 
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.definition.DecisionDefinition;
+import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.schema.Schema;
@@ -9,6 +10,7 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.SchemaProgress;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Refuses a decision that has been dropped or reads an incomplete aggregate. The refusal is no outcome, so the request
@@ -60,13 +62,22 @@ public record DecisionAvailability(PartitionWindows windows) {
     }
 
     private List<String> listIncompleteInputs(StreamDefinition stream, DecisionDefinition decision, long timeMillis) {
-        List<SchemaProgress.IncompleteAggregate> incomplete =
-                windows.getWindows(stream.id(), 0).listIncompleteAggregates(timeMillis);
-        return incomplete.isEmpty()
-                ? List.of()
-                : incomplete.stream()
-                        .map(SchemaProgress.IncompleteAggregate::name)
-                        .filter(decision.listAggregateNames()::contains)
+        List<String> names = List.of();
+        for (int keyIndex = 0; keyIndex < stream.keys().size(); keyIndex++) {
+            KeyDefinition key = stream.keys().get(keyIndex);
+            List<SchemaProgress.IncompleteAggregate> incomplete = key.isSecondary()
+                    ? List.of()
+                    : windows.getWindows(stream.id(), keyIndex).listIncompleteAggregates(timeMillis);
+            if (!incomplete.isEmpty()) {
+                names = Stream.concat(
+                                names.stream(),
+                                incomplete.stream()
+                                        .map(SchemaProgress.IncompleteAggregate::name)
+                                        .filter(decision.listAggregateNames(keyIndex)::contains)
+                                        .map(name -> key.isLocal() ? key.name() + "." + name : name))
                         .toList();
+            }
+        }
+        return names;
     }
 }

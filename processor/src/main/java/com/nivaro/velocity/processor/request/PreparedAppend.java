@@ -81,7 +81,11 @@ public record PreparedAppend(
         }
         EventRecord original = EventRecord.decode(stored[0]);
         long expiredTime = horizon.getExpiredTime(stream, timeMillis);
-        if (original.time() <= expiredTime) {
+        if (original.isMarker()) {
+            if (original.conflictTime() <= expiredTime) {
+                return false;
+            }
+        } else if (original.time() <= expiredTime) {
             // A record whose conflict time has expired too is absent, whether or not this replica has deleted it yet.
             if (time > original.conflictTime() || original.conflictTime() <= expiredTime) {
                 return false;
@@ -134,7 +138,7 @@ public record PreparedAppend(
     }
 
     /**
-     * A conflict tells the caller that no attempt with this payload ever takes effect. Events expire, or may later, so the
+     * A conflict or a rejection tells the caller that no attempt with this payload ever takes effect. Events expire, or may later, so the
      * record must outlive the request's time; and a request whose time has expired may have been stored earlier.
      */
     private void writeConflict(EventRecord original, long timeMillis, ByteWriter entry) {
@@ -148,6 +152,8 @@ public record PreparedAppend(
             int prefixOffset = CommandType.RECORD_CONFLICT.beginCommand(entry);
             entry.writeSizedBytes(recordKey).writeBytes(original.encodeWithConflictTime(time));
             SizePrefix.endContent(entry, prefixOffset);
+        } else if (original.isMarker()) {
+            CommandType.writeRefusal(ErrorCode.EVENT_REJECTED, original.describeRejection(stream), entry);
         } else {
             CommandType.writeRefusal(ErrorCode.IDENTITY_CONFLICT, CONFLICT_MESSAGE, entry);
         }

@@ -7,7 +7,6 @@ import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.format.SizePrefix;
 import com.nivaro.velocity.processor.state.ApplyProgress;
-import com.nivaro.velocity.processor.state.KeyStateUpdates;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.List;
@@ -22,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 record PreparedDecision(
         StreamDefinition stream,
         DecisionBody body,
+        StateRecords states,
         long checkedFenceCount,
         ApplyProgress progress,
         DecisionAvailability availability)
@@ -32,10 +32,16 @@ record PreparedDecision(
         if (body.hasEvent()) {
             keys.add(body.createEventKey());
         }
-        if (stream.hasState()) {
-            keys.add(body.createStateKey());
-        }
-        return keys.toArray(byte[][]::new);
+        return states.appendRecordKeys(keys.toArray(byte[][]::new));
+    }
+
+    /** Only the stored event tells the values of its local keys. */
+    @Override
+    public @Nullable PreparedWrite findSuccessor(byte[] @Nullable [] stored) {
+        StateRecords required = body.hasEvent() ? states.findRecordsOfEvent(stored[OutcomeKeys.COUNT]) : null;
+        return required == null || OutcomeKeys.findOutcome(stored, body) != null
+                ? null
+                : new PreparedDecision(stream, body, required, checkedFenceCount, progress, availability);
     }
 
     @Override
@@ -45,7 +51,7 @@ record PreparedDecision(
 
     @Override
     public int getSnapshotCount() {
-        return (body.hasEvent() ? 1 : 0) + (stream.hasState() ? 1 : 0);
+        return (body.hasEvent() ? 1 : 0) + states.getCount();
     }
 
     @Override
@@ -72,7 +78,7 @@ record PreparedDecision(
             }
             int prefixOffset = CommandType.DECIDE.beginCommand(entry);
             entry.writeSizedBytes(body.array());
-            KeyStateUpdates.writeSnapshot(stream, body.hasEvent(), progress, stored, entry);
+            states.writeSnapshot(body.hasEvent(), progress, stored, entry);
             EventRecord event = body.hasEvent()
                     ? EventRecord.findRetained(
                             stored[OutcomeKeys.COUNT], progress.getHorizon().getExpiredTime(stream, timeMillis))

@@ -5,7 +5,6 @@ import com.nivaro.velocity.processor.format.DecisionBody;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.format.SizePrefix;
 import com.nivaro.velocity.processor.state.ApplyProgress;
-import com.nivaro.velocity.processor.state.KeyStateUpdates;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -18,18 +17,14 @@ import org.jspecify.annotations.Nullable;
 record PreparedGuardedAppend(
         PreparedAppend append,
         DecisionBody body,
+        StateRecords states,
         @Nullable String recordedReason,
         ApplyProgress progress,
         DecisionAvailability availability)
         implements PreparedWrite {
     @Override
     public byte[][] getRecordKeys() {
-        if (!append.stream().hasState()) {
-            return append.getRecordKeys();
-        }
-        return append.excludesCurrent()
-                ? new byte[][] {append.recordKey(), append.createAnswerKey(), body.createStateKey()}
-                : new byte[][] {append.recordKey(), body.createStateKey()};
+        return states.appendRecordKeys(append.getRecordKeys());
     }
 
     /** Returns whether {@code outcome}, the record of a stored event's outcome, answers this request. */
@@ -45,7 +40,7 @@ record PreparedGuardedAppend(
 
     @Override
     public int getSnapshotCount() {
-        return append.stream().hasState() ? 1 : 0;
+        return states.getCount();
     }
 
     @Override
@@ -71,7 +66,7 @@ record PreparedGuardedAppend(
             int parametersLength = body.array().length - body.parametersOffset();
             append.writeAppendHeader(timeMillis, entry).writeVarLong(body.decisionIndex());
             entry.writeVarLong(parametersLength).writeBytes(body.array(), body.parametersOffset(), parametersLength);
-            KeyStateUpdates.writeSnapshot(append.stream(), false, progress, stored, entry);
+            states.writeSnapshot(false, progress, stored, entry);
             SizePrefix.endContent(entry.writeBytes(append.fields()), prefixOffset);
         } else {
             CommandType.writeRefusal(ErrorCode.INVALID_INPUT, violation, entry);

@@ -23,7 +23,7 @@ public interface PreparedWrite {
         return ANY_TIME;
     }
 
-    /** Returns the one to four distinct keys of the records that the command reads or writes. */
+    /** Returns the distinct keys of the records that the command reads or writes. */
     byte[][] getRecordKeys();
 
     /**
@@ -32,6 +32,14 @@ public interface PreparedWrite {
      */
     default int getSnapshotCount() {
         return 0;
+    }
+
+    /**
+     * Returns the write that replaces this one because {@code stored} shows that it needs other records, or null. The
+     * owner then releases this write's latches, and looks up the successor.
+     */
+    default @Nullable PreparedWrite findSuccessor(byte[] @Nullable [] stored) {
+        return null;
     }
 
     /** Returns whether it relies on the binding of its idempotency key, which another partition can hold. */

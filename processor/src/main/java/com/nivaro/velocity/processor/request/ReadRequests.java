@@ -88,10 +88,10 @@ public final class ReadRequests {
     private static @Nullable VelocityException findKeyRefusal(Schema schema, int streamId, int keyIndex) {
         StreamDefinition stream = schema.getStreams().get(streamId);
         KeyDefinition key = stream.keys().get(keyIndex);
-        if (!key.isDropped()) {
+        if (!key.isDropped() || stream.hasState(keyIndex)) {
             return null;
         }
-        return schema.getDeclaredStreams().get(streamId).keys().get(keyIndex).isDropped()
+        return schema.getDeclaredStreams().get(streamId).hasDroppedKey(keyIndex)
                 ? new VelocityException(
                         ErrorCode.UNKNOWN_KEY_NAME,
                         "key %s has been dropped from stream %s".formatted(key.name(), stream.name()))
@@ -109,10 +109,24 @@ public final class ReadRequests {
     private PreparedRead prepareStateRead(ByteReader body) {
         StreamDefinition stream = validator.readStream(body);
         int keyOffset = validator.validateOwnKey(body, stream.getPrimaryKey());
+        ByteWriter value = new ByteWriter().writeBytes(body.getArray(), keyOffset, body.getOffset() - keyOffset);
+        int keyIndex = 0;
+        if (body.hasRemaining()) {
+            keyIndex = body.readVarInt();
+            if (keyIndex >= stream.keys().size() || !stream.keys().get(keyIndex).isLocal()) {
+                throw new VelocityException(
+                        ErrorCode.UNKNOWN_KEY_NAME,
+                        "stream %s has no local key index=%s".formatted(stream.name(), keyIndex));
+            }
+            int fieldsOffset = body.getOffset();
+            RequestValidator.validateLocalFields(body, stream.keys().get(keyIndex));
+            value.writeBytes(body.getArray(), fieldsOffset, body.getOffset() - fieldsOffset);
+        }
         return new StateRead(
                 components,
                 stream.id(),
-                RecordKeys.createStateKey(stream.id(), body.getArray(), keyOffset, body.getOffset() - keyOffset));
+                keyIndex,
+                RecordKeys.createStateKey(stream.keys().get(keyIndex), value.getArray(), 0, value.getSize()));
     }
 
     private PreparedRead prepareBindingRead(ByteReader body) {
@@ -277,10 +291,11 @@ public final class ReadRequests {
         }
     }
 
-    private record StateRead(PartitionComponents components, int streamId, byte[] key) implements SingleRecordRead {
+    private record StateRead(PartitionComponents components, int streamId, int keyIndex, byte[] key)
+            implements SingleRecordRead {
         @Override
         public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
-            KeyStateRecord.decodeValue(components.getSchema().getStreams().get(streamId), stored[0])
+            KeyStateRecord.decodeValue(components.getSchema().getStreams().get(streamId), keyIndex, stored[0])
                     .writeMutableFields(answer);
         }
     }

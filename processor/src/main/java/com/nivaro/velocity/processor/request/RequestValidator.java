@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks untrusted requests against the schema and the partition, and prepares writes. It throws {@link
@@ -35,6 +36,7 @@ public final class RequestValidator {
     private final List<StreamDefinition> streams;
     private final List<FieldsValidator> eventValidators;
     private final List<List<FieldsValidator>> parameterValidators;
+    private final List<List<StateRecords.Finder>> stateFinders;
     private final int partition;
     private final int partitionCount;
     private final PartitionComponents components;
@@ -48,6 +50,11 @@ public final class RequestValidator {
         this.partitionCount = partitionCount;
         streams = components.getSchema().getStreams();
         availability = new DecisionAvailability(components.windows());
+        stateFinders = streams.stream()
+                .map(stream -> stream.decisions().stream()
+                        .map(decision -> new StateRecords.Finder(stream, decision))
+                        .toList())
+                .toList();
         List<StreamDefinition> declared = components.getSchema().getDeclaredStreams();
         eventValidators = streams.stream()
                 .map(stream -> FieldsValidator.forEvents(stream, declared.get(stream.id())))
@@ -135,7 +142,13 @@ public final class RequestValidator {
                 components.progress().getHorizon());
         return guard == null
                 ? event
-                : new PreparedGuardedAppend(event, guard, null, components.progress(), availability);
+                : new PreparedGuardedAppend(
+                        event,
+                        guard,
+                        findStateRecords(guard, event.fields()),
+                        null,
+                        components.progress(),
+                        availability);
     }
 
     public PreparedWrite prepareAppendWithOutcome(ByteReader body) {
@@ -158,7 +171,8 @@ public final class RequestValidator {
                                     + " and no time if that had none")
                             .formatted(outcome.decisionId()));
         }
-        return new PreparedGuardedAppend(guarded.append(), guarded.body(), reason, components.progress(), availability);
+        return new PreparedGuardedAppend(
+                guarded.append(), guarded.body(), guarded.states(), reason, components.progress(), availability);
     }
 
     private UUID computeDecisionId(PreparedAppend append) {
@@ -191,7 +205,24 @@ public final class RequestValidator {
         DecisionBody body = readDecisionBody(reader);
         requireLocal(body.findKeyPartition(partitionCount), "key");
         return new PreparedDecision(
-                streams.get(body.streamId()), body, checkedFenceCount, components.progress(), availability);
+                streams.get(body.streamId()),
+                body,
+                findStateRecords(body, null),
+                checkedFenceCount,
+                components.progress(),
+                availability);
+    }
+
+    private StateRecords findStateRecords(DecisionBody body, byte @Nullable [] fields) {
+        return stateFinders.get(body.streamId()).get(body.decisionIndex()).findRecords(body, fields);
+    }
+
+    /** Advances past the fields of a local key that follow the primary key. */
+    static void validateLocalFields(ByteReader reader, KeyDefinition key) {
+        for (FieldDefinition field : key.fields().subList(1, key.fields().size())) {
+            FieldsValidator.requireHashIfSensitive(field, reader);
+            validateKey(reader, field.name());
+        }
     }
 
     /** Both steps of a decision validate all of it, so an invalid request binds no idempotency key. */
@@ -206,6 +237,12 @@ public final class RequestValidator {
         validateKey(openPart(body, body.idempotencyKeyOffset()), IDEMPOTENCY_KEY);
         FieldsValidator.requireHashIfSensitive(stream.getPrimaryKey().field(), openPart(body, body.keyOffset()));
         validateKey(openPart(body, body.keyOffset()), "key");
+        KeyDefinition key = stream.keys().get(decision.keyIndex());
+        if (body.getLocalFieldCount() != key.fields().size() - 1) {
+            throw createInvalidInput("decision %s needs a value of the key %s, which has %s fields"
+                    .formatted(decision.name(), key.name(), key.fields().size()));
+        }
+        validateLocalFields(openPart(body, body.localFieldsOffset()), key);
         boolean hasEvent = body.hasEvent();
         if (hasEvent != (decision.target() == DecisionTarget.EVENT)) {
             throw createInvalidInput(

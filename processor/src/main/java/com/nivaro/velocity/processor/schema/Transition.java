@@ -21,8 +21,7 @@ record Transition(List<StreamDefinition> serving, List<StreamDefinition> declare
                 .limit(serving.size())
                 .flatMap(stream -> stream.keys().stream())
                 .map(key -> key.withAggregates(key.aggregates().stream()
-                        .filter(aggregate ->
-                                isRedefined(key, aggregate) || (key.index() == 0 && isNewlyRead(key, aggregate)))
+                        .filter(aggregate -> isRedefined(key, aggregate) || isNewlyRead(key, aggregate))
                         .filter(aggregate -> !history.isOriginal(key, aggregate))
                         .toList()))
                 .filter(key -> !key.aggregates().isEmpty())
@@ -47,19 +46,21 @@ record Transition(List<StreamDefinition> serving, List<StreamDefinition> declare
         StreamDefinition after = declared.get(key.streamId());
         Computation computation = Computation.describeAggregate(aggregate);
         return IntStream.range(0, after.decisions().size())
-                .anyMatch(id -> readsComputation(after, id, computation)
-                        && (!readsComputation(before, id, computation)
+                .anyMatch(id -> readsComputation(after, id, key.index(), computation)
+                        && (!readsComputation(before, id, key.index(), computation)
                                 || (id == after.requiredDecisionIndex() && id != before.requiredDecisionIndex())));
     }
 
-    private static boolean readsComputation(StreamDefinition stream, int decisionIndex, Computation computation) {
+    private static boolean readsComputation(
+            StreamDefinition stream, int decisionIndex, int keyIndex, Computation computation) {
         List<String> names = decisionIndex < stream.decisions().size()
-                ? stream.decisions().get(decisionIndex).listAggregateNames()
+                ? stream.decisions().get(decisionIndex).listAggregateNames(keyIndex)
                 : List.of();
-        return stream.getPrimaryKey().aggregates().stream()
-                .filter(aggregate -> names.contains(aggregate.name()))
-                .map(Computation::describeAggregate)
-                .anyMatch(computation::equals);
+        return !names.isEmpty()
+                && stream.keys().get(keyIndex).aggregates().stream()
+                        .filter(aggregate -> names.contains(aggregate.name()))
+                        .map(Computation::describeAggregate)
+                        .anyMatch(computation::equals);
     }
 
     private static StreamDefinition extendStream(StreamDefinition before, StreamDefinition after) {

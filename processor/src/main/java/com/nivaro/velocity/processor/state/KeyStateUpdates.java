@@ -1,6 +1,5 @@
 package com.nivaro.velocity.processor.state;
 
-import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.DecisionBody;
 import com.nivaro.velocity.processor.format.KeyStateRecord;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -33,20 +32,15 @@ public final class KeyStateUpdates {
     /**
      * Writes the {@code u8} kind of the snapshot, then its {@code var} offset and the sized state, if it has them.
      *
-     * @param hasEvent whether the command carries a stored event, whose value is that at the same offset
-     * @param stored the values of a {@code PreparedWrite}, of which the last is the state if the stream has any
+     * @param state that of the primary key, or null if the stream has no such state
+     * @param hasOtherRecords whether the command carries an event or the state of a local key, as of the same offset
      */
     public static void writeSnapshot(
-            StreamDefinition stream,
-            boolean hasEvent,
-            ApplyProgress progress,
-            byte[] @Nullable [] stored,
-            ByteWriter entry) {
-        if (stream.hasState()) {
-            byte[] value = stored[stored.length - 1];
+            byte @Nullable [] state, boolean hasOtherRecords, ApplyProgress progress, ByteWriter entry) {
+        if (state != null) {
             entry.writeByte(OFFSET_AND_STATE).writeVarLong(progress.getOffset());
-            entry.writeSizedBytes(value == null ? KeyStateRecord.EMPTY : value);
-        } else if (hasEvent) {
+            entry.writeSizedBytes(state);
+        } else if (hasOtherRecords) {
             entry.writeByte(OFFSET_ONLY).writeVarLong(progress.getOffset());
         } else {
             entry.writeByte(NO_SNAPSHOT);

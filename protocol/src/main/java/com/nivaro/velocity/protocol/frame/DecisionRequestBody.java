@@ -13,12 +13,19 @@ import org.jspecify.annotations.Nullable;
  * append, the idempotency key is empty. Immutable.
  */
 public class DecisionRequestBody {
+    private static final int TARGET_EVENT = 1;
+
+    /** From feature level 3: a list of the {@code text} fields of a local key that follow the primary key. */
+    private static final int TARGET_LOCAL_KEY = 2;
+
     private final byte[] array;
     private final int streamId;
     private final int decisionIndex;
     private final int idempotencyKeyOffset;
     private final int keyOffset;
     private final int keyLength;
+    private final int localFieldCount;
+    private final int localFieldsOffset;
     private final int eventIdOffset;
     private final int parametersOffset;
 
@@ -34,11 +41,19 @@ public class DecisionRequestBody {
         PackedText.skip(reader);
         keyLength = reader.getOffset() - keyOffset;
         int eventFlag = reader.readByte();
-        if (eventFlag > 1) {
-            throw new MalformedDataException("flags=%s of the event id is neither 0 nor 1".formatted(eventFlag));
+        if (eventFlag > TARGET_LOCAL_KEY) {
+            throw new MalformedDataException("flags=%s of the event id is not 0, 1 or 2".formatted(eventFlag));
+        }
+        localFieldCount = eventFlag == TARGET_LOCAL_KEY ? reader.readCount() : 0;
+        if (eventFlag == TARGET_LOCAL_KEY && localFieldCount == 0) {
+            throw new MalformedDataException("a local key has no field after the primary key");
+        }
+        localFieldsOffset = reader.getOffset();
+        for (int index = 0; index < localFieldCount; index++) {
+            PackedText.skip(reader);
         }
         eventIdOffset = reader.getOffset();
-        if (eventFlag == 1) {
+        if (eventFlag == TARGET_EVENT) {
             PackedText.skip(reader);
         }
         parametersOffset = reader.getOffset();
@@ -54,6 +69,11 @@ public class DecisionRequestBody {
 
     public static ByteWriter beginEventId(ByteWriter body, boolean hasEvent) {
         return body.writeBoolean(hasEvent);
+    }
+
+    /** Takes the place of {@link #beginEventId}. The caller continues with that many {@code text}s. */
+    public static ByteWriter beginLocalFields(ByteWriter body, int fieldCount) {
+        return body.writeByte(TARGET_LOCAL_KEY).writeVarLong(fieldCount);
     }
 
     /** Returns a copy that has {@code idempotencyKey}, which is a spelling of the key in this body. */
@@ -86,6 +106,15 @@ public class DecisionRequestBody {
 
     public final int keyLength() {
         return keyLength;
+    }
+
+    /** Returns how many fields of a local key follow the primary key, which is 0 unless the decision is on such a key. */
+    public final int getLocalFieldCount() {
+        return localFieldCount;
+    }
+
+    public final int localFieldsOffset() {
+        return localFieldsOffset;
     }
 
     public final int eventIdOffset() {

@@ -71,7 +71,12 @@ public final class UnroutedRequest {
                 copyText(input, body, false);
                 copyKey(input, stream.keys().get(0));
             }
-            case READ_STATE -> copyKey(input, stream.keys().get(0));
+            case READ_STATE -> {
+                copyKey(input, stream.keys().get(0));
+                if (input.hasRemaining()) {
+                    copyLocalFields(input, copyId(input, stream.keys(), "key"));
+                }
+            }
             default -> throw new IllegalStateException("no rule hashes the values of type=" + type);
         }
         input.requireEnd();
@@ -135,7 +140,17 @@ public final class UnroutedRequest {
             keyEndOffset = keyStartOffset;
             keyStartOffset = idempotencyKeyOffset;
         }
-        DecisionRequestBody.beginEventId(body, request.hasEvent());
+        if (request.getLocalFieldCount() == 0) {
+            DecisionRequestBody.beginEventId(body, request.hasEvent());
+        } else {
+            SchemaDescriptor.Key key = stream.keys().get(decision.keyIndex());
+            if (request.getLocalFieldCount() != key.fieldIds().size() - 1) {
+                throw new MalformedDataException(
+                        "the value of key %s has another number of fields".formatted(key.name()));
+            }
+            DecisionRequestBody.beginLocalFields(body, request.getLocalFieldCount());
+            copyLocalFields(request.openAt(request.localFieldsOffset()), key);
+        }
         if (request.hasEvent()) {
             copyText(request.openAt(request.eventIdOffset()), body, false);
         }
@@ -148,6 +163,12 @@ public final class UnroutedRequest {
             copyText(input, body, stream.fields().get(fieldId).sensitive());
         }
         keyEndOffset = key.isLocal() ? PackedText.findEnd(body.getArray(), keyStartOffset) : body.getSize();
+    }
+
+    private void copyLocalFields(ByteReader input, SchemaDescriptor.Key key) {
+        for (int fieldId : key.fieldIds().subList(1, key.fieldIds().size())) {
+            copyText(input, body, stream.fields().get(fieldId).sensitive());
+        }
     }
 
     private void copyFields(ByteReader input, ByteWriter output, List<SchemaDescriptor.Field> fields) {

@@ -121,7 +121,7 @@ paths:
     get:
       operationId: readState
       tags: [reads]
-      summary: Read a primary key's state
+      summary: Read the state of a primary or local key
       description: Needs role `read`.
       parameters:
         - $ref: "#/components/parameters/stream"
@@ -617,7 +617,7 @@ components:
             code:
               enum: [invalid_input, invalid_token, incompatible, unauthenticated, forbidden, unknown_stream, unknown_key_name,
                 unknown_decision, not_found, method_not_allowed, restore_not_accepted, aggregate_incomplete, too_large,
-                identity_conflict, overloaded, internal_error, not_owner, wrong_shard, no_quorum, position_not_reached,
+                identity_conflict, event_rejected, overloaded, internal_error, not_owner, wrong_shard, no_quorum, position_not_reached,
                 outcome_unknown, outcomes_expired]
             retryable: {type: boolean, description: Whether the same request can succeed later.}
             outcome_unknown: {type: boolean, description: Whether a write may have taken effect.}

@@ -2,10 +2,13 @@ package com.nivaro.velocity.client.internal.codec;
 
 import com.nivaro.velocity.protocol.CompositeKeys;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.frame.DecisionRequestBody;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -167,6 +170,34 @@ public final class StreamCodec {
             throw new MalformedDataException("unknown decision index=%s".formatted(decisionIndex));
         }
         return decisionIndex;
+    }
+
+    /** Returns the key whose value a request for the decision gives. */
+    public int getDecisionKeyIndex(int decisionIndex) {
+        return current.descriptor.decisions().get(decisionIndex).keyIndex();
+    }
+
+    public int getKeyFieldCount(int keyIndex) {
+        return current.descriptor.keys().get(keyIndex).fieldIds().size();
+    }
+
+    /** Returns what callers see for the key of a decision. That of a local key is in the form of {@link CompositeKeys}. */
+    public String formatDecisionKey(DecisionRequestBody body) {
+        String primaryKey = formatPrimaryKey(body.readKey());
+        if (body.getLocalFieldCount() == 0) {
+            return primaryKey;
+        }
+        List<Integer> fieldIds = current.descriptor
+                .keys()
+                .get(getDecisionKeyIndex(body.decisionIndex()))
+                .fieldIds();
+        ByteReader texts = body.openAt(body.localFieldsOffset());
+        String[] values = new String[fieldIds.size()];
+        values[0] = primaryKey;
+        for (int index = 1; index < values.length; index++) {
+            values[index] = current.fields.formatText(fieldIds.get(index), PackedText.read(texts));
+        }
+        return CompositeKeys.joinValues(values);
     }
 
     public String getDecisionName(int decisionIndex) {

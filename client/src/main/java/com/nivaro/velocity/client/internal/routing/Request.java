@@ -213,7 +213,7 @@ public final class Request<T> extends ClientFuture<T> {
 
     /** Returns the error to report when {@code cause} ends this request. */
     VelocityException getFinalError(VelocityException cause) {
-        if (isOutcomeUnknown() && cause.getCode() != ErrorCode.IDENTITY_CONFLICT) {
+        if (isOutcomeUnknown() && !cause.getCode().excludesEveryAttempt()) {
             return new VelocityException(
                     ErrorCode.OUTCOME_UNKNOWN,
                     (type.isForwardable()

@@ -85,8 +85,10 @@ public final class Fingerprinter {
         if (routingOffset == end) {
             return hash;
         }
-        int routingBits =
-                ClusterLayout.findPartition(array, routingOffset, end - routingOffset, partitionCount << ROUTING_BITS);
+        // The state of a local key has more texts after the primary key.
+        int routingEnd = kind == KIND_STATE ? skipText(array, routingOffset, end) : end;
+        int routingBits = ClusterLayout.findPartition(
+                array, routingOffset, routingEnd - routingOffset, partitionCount << ROUTING_BITS);
         return (hash & ~ROUTING_MASK) | (routingBits & ROUTING_MASK);
     }
 
