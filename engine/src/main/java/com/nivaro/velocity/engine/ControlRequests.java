@@ -1,5 +1,6 @@
 package com.nivaro.velocity.engine;
 
+import com.nivaro.velocity.engine.checkpoint.ReplicaState;
 import com.nivaro.velocity.engine.request.Request;
 import com.nivaro.velocity.protocol.LossCommand;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -12,9 +13,9 @@ record ControlRequests(ReplicaSet replicas, StatusReporter statusReporter) {
         switch (type) {
             case PING -> request.answerEmpty();
             case STATUS -> request.answer(statusReporter.getStatus()::write);
-            case CHECKPOINT -> replicas.getReplica(partition).getReplicaState().requestCheckpoint(request);
+            case CHECKPOINT -> getReplicaState(partition).requestCheckpoint(request);
             case BACKUP_STEP ->
-                replicas.getReplica(partition).getReplicaState().receiveBackupStep(request, body, arrivalNanos);
+                getReplicaState(partition).receiveBackupStep(request, body, arrivalNanos);
             case ACCEPT_DATA_LOSS -> {
                 replicas.getReplica(partition).getRaft().acceptDataLoss(LossCommand.readGivenUpNodeIds(body));
                 request.answerEmpty();
@@ -25,5 +26,11 @@ record ControlRequests(ReplicaSet replicas, StatusReporter statusReporter) {
             }
             default -> throw new MalformedDataException("frame type %s has no control handler".formatted(type));
         }
+    }
+
+    private ReplicaState getReplicaState(int partition) {
+        Replica replica = replicas.getReplica(partition);
+        replica.requestMaintenance();
+        return replica.getReplicaState();
     }
 }

@@ -47,6 +47,9 @@ final class PeerDispatcher {
             }
             return;
         }
+        if (type == PeerMessageType.DIGEST_SAMPLE) {
+            replica.requestMaintenance();
+        }
         switch (type) {
             case REPLICATION -> replica.getRaft().receiveMessage(fromNodeId, frame, inputClock.readNanos());
             case CLOCK_REQUEST, ROUND_REQUEST -> {}

@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One partition on one node: joins its replication, state, writes, reads and deltas, and polls them in order. */
 final class Replica extends ShardRaftHost implements ReplicaState.Listener, AutoCloseable {
-    private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long SERVING_STALENESS_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final ShardDeltas shardDeltas;
@@ -41,13 +40,12 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
     private final ObjLongConsumer<CommandLog> digestListener;
 
     private ReadQueue reads;
-    private long nextSweepNanos;
     private long appliedBytes;
 
     Replica(ShardContext context, ShardDeltas shardDeltas, RecoveredPartition recovered, long nowNanos) {
         super(context, recovered.partition());
         this.shardDeltas = shardDeltas;
-        storage = new TrackedStorage(recovered.storage());
+        storage = new TrackedStorage(recovered.storage(), this::requestMaintenance);
         raft = new RaftReplica(
                 context.config().nodeId(),
                 Membership.fromLayout(context.getLayout(), partition),
@@ -69,7 +67,6 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
         if (quarantineReason != null) {
             reads.close(new VelocityException(ErrorCode.NO_QUORUM, quarantineReason));
         }
-        nextSweepNanos = nowNanos;
     }
 
     int getPartition() {
@@ -106,24 +103,35 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
 
     /** Does all work that is due, and returns the next deadline. */
     long poll(long nowNanos) {
-        deltas.proposeCommands(writes.findCommandLog(), nowNanos);
-        suspectDeltaReceiver.poll(writes.findCommandLog(), nowNanos);
+        if (writes.isProposalDue(nowNanos)) {
+            deltas.proposeCommands(writes.findCommandLog(), nowNanos);
+            suspectDeltaReceiver.poll(writes.findCommandLog(), nowNanos);
+        }
         long deadline = writes.proposeCommands(digestListener, nowNanos);
         deadline = Math.min(deadline, raft.poll(nowNanos));
         deadline = Math.min(deadline, writes.poll(nowNanos));
         deadline = Math.min(deadline, reads.poll(nowNanos));
-        replicaState.poll(nowNanos);
-        if (nowNanos >= nextSweepNanos) {
+        if (context.pollSchedule().tryStartMaintenance(partition, nowNanos)) {
+            replicaState.poll(nowNanos);
             // Until cluster time is known, a restored state keeps the read time for which it was prepared.
             if (context.clock().isKnown()) {
                 getState().setReadTime(context.clock().getTimeMillis());
             }
             if (getState().sweep()) {
+                requestMaintenance();
                 return nowNanos;
             }
-            nextSweepNanos = nowNanos + SWEEP_INTERVAL_NANOS;
         }
         return deadline;
+    }
+
+    /** Returns whether a request may be waiting for something that changes without input to this replica. */
+    boolean waitsForShard() {
+        return reads.waitsForShard() || !context.clock().isKnown() || context.writeBudget().isExhausted();
+    }
+
+    void requestMaintenance() {
+        context.pollSchedule().requestMaintenance(partition);
     }
 
     /** Answers every waiting request with a retryable error. The replica gets no more input and is not polled again. */
@@ -183,6 +191,9 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
         replicaState.recordEntry(index, epoch, payload, offset);
         writes.applyEntry(index, epoch, payload, offset);
         context.schemas().adoptApplied(getState().getSchema());
+        if (replicaState.getDigestComparison().hasNewSample()) {
+            requestMaintenance();
+        }
     }
 
     @Override
@@ -207,6 +218,7 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
     @Override
     public void fetchCheckpoint(int sourceNodeId) {
         replicaState.requestFetch(sourceNodeId);
+        requestMaintenance();
     }
 
     @Override
@@ -246,6 +258,7 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
     @Override
     public void onCheckpointNeeded() {
         replicaState.getCheckpointer().requestCheckpoint();
+        requestMaintenance();
     }
 
     @Override

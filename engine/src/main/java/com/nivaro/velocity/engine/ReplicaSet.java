@@ -1,5 +1,7 @@
 package com.nivaro.velocity.engine;
 
+import java.util.Objects;
+import com.nivaro.velocity.engine.context.PollSchedule;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.ArrayList;
@@ -14,9 +16,11 @@ final class ReplicaSet implements AutoCloseable {
     private final List<Replica> replicas = new ArrayList<>();
     private final @Nullable Replica[] replicasByPartition;
     private final List<Removal> removals = new ArrayList<>();
+    private final PollSchedule schedule;
     private int[] partitions = {};
 
-    ReplicaSet(int partitionCount) {
+    ReplicaSet(int partitionCount, PollSchedule schedule) {
+        this.schedule = schedule;
         replicasByPartition = new Replica[partitionCount];
     }
 
@@ -29,9 +33,14 @@ final class ReplicaSet implements AutoCloseable {
         return partitions;
     }
 
+    /** The caller may pass input to the replica, so it is part of the next poll. */
     @Nullable
     Replica findReplica(int partition) {
-        return partition < replicasByPartition.length ? replicasByPartition[partition] : null;
+        Replica replica = partition < replicasByPartition.length ? replicasByPartition[partition] : null;
+        if (replica != null) {
+            schedule.requestPoll(partition);
+        }
+        return replica;
     }
 
     /** Throws {@link ErrorCode#WRONG_SHARD} if there is none. */
@@ -67,6 +76,19 @@ final class ReplicaSet implements AutoCloseable {
         removals.add(new Removal(replica, onClosed));
     }
 
+    /** Polls the replicas that have input or a due deadline, and returns the next deadline of any replica. */
+    long pollReplicas(long nowNanos) {
+        long deadline = Long.MAX_VALUE;
+        for (int partition : partitions) {
+            if (schedule.isPollDue(partition, nowNanos)) {
+                Replica replica = Objects.requireNonNull(replicasByPartition[partition]);
+                schedule.recordPoll(partition, replica.poll(nowNanos), replica.waitsForShard());
+            }
+            deadline = Math.min(deadline, schedule.getDeadlineNanos(partition));
+        }
+        return deadline;
+    }
+
     /** Closes the removed replicas whose storage has become idle. */
     void closeRemovedReplicas() {
         if (removals.isEmpty()) {
@@ -89,5 +111,6 @@ final class ReplicaSet implements AutoCloseable {
 
     private void updatePartitions() {
         partitions = replicas.stream().mapToInt(Replica::getPartition).toArray();
+        schedule.setReplicaCount(partitions.length);
     }
 }

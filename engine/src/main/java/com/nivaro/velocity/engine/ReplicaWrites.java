@@ -1,5 +1,6 @@
 package com.nivaro.velocity.engine;
 
+import com.nivaro.velocity.engine.context.EntryPacer;
 import com.nivaro.velocity.engine.checkpoint.ReplicaState;
 import com.nivaro.velocity.engine.context.Instants;
 import com.nivaro.velocity.engine.context.ShardContext;
@@ -38,6 +39,7 @@ final class ReplicaWrites {
     private long confirmationEpoch;
 
     private long confirmedEpoch;
+    private long nextProposalNanos = Instants.NEVER;
 
     ReplicaWrites(ShardContext context, int partition, RaftReplica raft, ReplicaState replicaState) {
         this.context = context;
@@ -98,9 +100,23 @@ final class ReplicaWrites {
         }
     }
 
+    /** Returns false while the {@link EntryPacer} holds the owner's next entry back. */
+    boolean isProposalDue(long nowNanos) {
+        return nowNanos >= nextProposalNanos;
+    }
+
     /** Turns input into log entries, before replication is polled. Returns the next deadline. */
     long proposeCommands(ObjLongConsumer<CommandLog> digestListener, long nowNanos) {
-        long deadline = owner == null ? Instants.NO_DEADLINE : owner.proposeCommands(digestListener, nowNanos);
+        long deadline = Instants.NO_DEADLINE;
+        if (!isProposalDue(nowNanos)) {
+            deadline = nextProposalNanos;
+        } else if (owner != null) {
+            long lastIndex = raft.getLastIndex();
+            deadline = owner.proposeCommands(digestListener, nowNanos);
+            if (raft.getLastIndex() > lastIndex) {
+                nextProposalNanos = context.entryPacer().recordEntry(nowNanos);
+            }
+        }
         forwardedWriteReceiver.sendReplies();
         return deadline;
     }
@@ -121,11 +137,13 @@ final class ReplicaWrites {
                     horizonLag,
                     restartTracker.hasRestartedSince(replicaState.getState().getEpoch()),
                     nowNanos);
+            // The new owner may have commands of its own.
+            deadline = nowNanos;
         }
         if (owner != null) {
             admission.resumeDeferredWrites(owner, nowNanos);
             forwardedWriteReceiver.sendReplies();
-            deadline = Math.min(deadline, owner.poll(nowNanos));
+            deadline = Math.min(deadline, Math.max(owner.poll(nowNanos), nextProposalNanos));
         }
         return deadline;
     }
@@ -136,7 +154,10 @@ final class ReplicaWrites {
         if (confirmationEpoch != epoch
                 && Timelines.getOffsetGap(replicaState.getState().getEpoch(), epoch) > 0) {
             confirmationEpoch = epoch;
-            context.host().confirmSchema(() -> confirmedEpoch = epoch);
+            context.host().confirmSchema(() -> {
+                confirmedEpoch = epoch;
+                context.pollSchedule().requestPoll(partition);
+            });
         }
         return !isWaitingForSchema();
     }

@@ -65,7 +65,7 @@ public final class Shard implements AutoCloseable {
                 new ClockSampler(config.nodeId(), host, layoutHolder, messenger, random.nextLong()),
                 random);
         deltas = new ShardDeltas(context, incarnation, nowNanos);
-        replicas = new ReplicaSet(config.layout().getPartitionCount());
+        replicas = new ReplicaSet(config.layout().getPartitionCount(), context.pollSchedule());
         meters = new RequestMeters(host);
         inputClock = new InputClock(host::getMonotonicNanos);
         statusReporter = new StatusReporter(context, replicas, meters);
@@ -110,6 +110,7 @@ public final class Shard implements AutoCloseable {
     /** Adopts a schema that the metadata group has committed. Each partition's owner then logs it. */
     public void updateSchema(Schema schema) {
         context.schemas().adoptCommitted(schema);
+        context.pollSchedule().requestAllPolls();
     }
 
     /**
@@ -185,6 +186,7 @@ public final class Shard implements AutoCloseable {
     public void requestCheckpoints() {
         replicas.getAll()
                 .forEach(replica -> replica.getReplicaState().getCheckpointer().requestCheckpoint());
+        context.pollSchedule().requestAllPolls();
     }
 
     /** Does all work that is due. Returns the monotonic instant at which to call it again if no input arrives. */
@@ -197,9 +199,7 @@ public final class Shard implements AutoCloseable {
             nextMeasurementNanos = Instants.getNextMultiple(nowNanos, MEASUREMENT_INTERVAL_NANOS);
         }
         long deadline = Math.min(nextMeasurementNanos, context.clockSampler().poll(replicas.getPartitions(), nowNanos));
-        for (Replica replica : replicas.getAll()) {
-            deadline = Math.min(deadline, replica.poll(nowNanos));
-        }
+        deadline = Math.min(deadline, replicas.pollReplicas(nowNanos));
         deadline = Math.min(deadline, deltas.poll(nowNanos));
         inputClock.recordPoll(nowNanos, deadline);
         return deadline;

@@ -27,6 +27,11 @@ abstract class ShardRaftHost implements RaftHost {
     }
 
     @Override
+    public void requestPoll() {
+        context.pollSchedule().requestPoll(partition);
+    }
+
+    @Override
     public boolean isWritable(int nodeId) {
         return context.messenger().isWritable(nodeId);
     }

@@ -243,6 +243,7 @@ public final class RaftReplica {
         long round = context.rounds.requestRound();
         if (getOwnerNodeId() != NO_NODE) {
             lowerDeadline(context.rounds.getDeadlineNanos());
+            context.host.requestPoll();
         }
         return round;
     }

@@ -27,7 +27,9 @@ public final class DigestComparison {
     /** A correct replica can hear the diverged one first. It waits this long for the third. */
     private static final long CONFIRMATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private static final long VERIFICATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long MIN_VERIFICATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    /** More replicas are each smaller, so a shard verifies all its pages in the same time however many it has. */
+    private static final long VERIFICATION_NANOS_PER_REPLICA = TimeUnit.MILLISECONDS.toNanos(2);
 
     /** A replica with damaged windows waits at most this long for a sample that shows whether its records are right. */
     private static final long RECORD_COMPARISON_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(12);
@@ -130,6 +132,11 @@ public final class DigestComparison {
         }
     }
 
+    /** Returns whether a digest command has been applied since the last poll. */
+    public boolean hasNewSample() {
+        return digest.getSampleOffset() != ownSample.offset();
+    }
+
     /** Returns whether the state is known to be wrong, and should be replaced now. */
     public boolean isOutvoted() {
         return isOutvoted;
@@ -174,7 +181,7 @@ public final class DigestComparison {
     /** Needs no deadline, because a replica is polled at every heartbeat. */
     void poll(long nowNanos) {
         hasServed |= findQuarantineReason(nowNanos) == null;
-        if (digest.getSampleOffset() != ownSample.offset()) {
+        if (hasNewSample()) {
             ownSample = new Sample(digest.getSampleOffset(), digest.getSampleValue());
             isSampleComplete = digest.hasSampledAllWindows(listOtherVoterIds());
             nextSendNanos = nowNanos;
@@ -191,7 +198,7 @@ public final class DigestComparison {
             compareSamples(nowNanos);
         }
         if (nowNanos >= nextVerificationNanos) {
-            nextVerificationNanos = nowNanos + VERIFICATION_INTERVAL_NANOS;
+            nextVerificationNanos = nowNanos + Math.max(MIN_VERIFICATION_INTERVAL_NANOS, context.pollSchedule().getReplicaCount() * VERIFICATION_NANOS_PER_REPLICA);
             verifyWindows(nowNanos);
             if (!raft.isOwner()) {
                 digest.clearPeerProbes();

@@ -28,7 +28,7 @@ public final class RecordBudget {
         }
 
         public boolean isExhausted() {
-            return usedBytes >= LIMIT_BYTES;
+            return RecordBudget.this.isExhausted();
         }
 
         /** Adds {@code byteCount}, which is negative to release bytes. */
@@ -44,6 +44,10 @@ public final class RecordBudget {
             addBytes(-heldBytes);
             isClosed = true;
         }
+    }
+
+    public boolean isExhausted() {
+        return usedBytes >= LIMIT_BYTES;
     }
 
     public Account openAccount() {

@@ -24,7 +24,9 @@ public record ShardContext(
         RecordBudget writeBudget,
         RecordBudget readBudget,
         TimelineIds timelineIds,
-        AcceptedLossTracker lossTracker) {
+        AcceptedLossTracker lossTracker,
+        PollSchedule pollSchedule,
+        EntryPacer entryPacer) {
 
     public ShardContext(
             ShardConfig config,
@@ -49,7 +51,9 @@ public record ShardContext(
                 new RecordBudget(),
                 new RecordBudget(),
                 new TimelineIds(),
-                new AcceptedLossTracker());
+                new AcceptedLossTracker(),
+                new PollSchedule(config.layout().getPartitionCount()),
+                new EntryPacer());
     }
 
     public ClusterClock clock() {

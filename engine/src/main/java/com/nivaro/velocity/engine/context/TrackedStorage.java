@@ -19,9 +19,11 @@ import org.jspecify.annotations.Nullable;
 /** Counts the background work on a replica's checkpoint, whose files and memory must outlive that work. */
 public final class TrackedStorage implements PartitionStorage {
     private final PartitionStorage storage;
+    private final Runnable completionListener;
     private int runningCount;
 
-    public TrackedStorage(PartitionStorage storage) {
+    public TrackedStorage(PartitionStorage storage, Runnable completionListener) {
+        this.completionListener = completionListener;
         this.storage = storage;
     }
 
@@ -114,6 +116,7 @@ public final class TrackedStorage implements PartitionStorage {
         runningCount++;
         return result -> {
             runningCount--;
+            completionListener.run();
             callback.accept(result);
         };
     }

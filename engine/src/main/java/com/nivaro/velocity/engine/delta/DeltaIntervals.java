@@ -12,12 +12,18 @@ final class DeltaIntervals {
 
     private static final long MIN_TICK_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
     private static final long TICK_NANOS_PER_PARTITION = TimeUnit.MICROSECONDS.toNanos(8);
+    private static final long ROUND_NANOS_PER_PARTITION = TimeUnit.MICROSECONDS.toNanos(24);
     private static final long MIN_TRIM_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long TRIM_NANOS_PER_PARTITION = TimeUnit.MILLISECONDS.toNanos(2);
 
     private DeltaIntervals() {}
 
-    /** Returns the shortest time between two rounds of a shard, and between two of its messages to a subscriber. */
+    /** Returns the shortest time between two rounds of a shard, each of which costs every source eight messages. */
+    static long getRoundNanos(ClusterLayout layout) {
+        return Math.max(MIN_TICK_NANOS, layout.getPartitionCount() * ROUND_NANOS_PER_PARTITION);
+    }
+
+    /** Returns the shortest time between two messages of a shard to a subscriber. */
     static long getTickNanos(ClusterLayout layout) {
         return Math.max(MIN_TICK_NANOS, layout.getPartitionCount() * TICK_NANOS_PER_PARTITION);
     }

@@ -79,8 +79,8 @@ final class DeltaSubscriber {
         if (destinations.isEmpty()) {
             return Instants.NO_DEADLINE;
         }
-        long tickNanos = DeltaIntervals.getTickNanos(context.getLayout());
-        if (nowNanos >= proofs.getNextRoundNanos(tickNanos)) {
+        long intervalNanos = DeltaIntervals.getRoundNanos(context.getLayout());
+        if (nowNanos >= proofs.getNextRoundNanos(intervalNanos)) {
             startRound(nowNanos);
         }
         if (nowNanos >= nextReportNanos) {
@@ -89,7 +89,7 @@ final class DeltaSubscriber {
                     .getSourcesByNode()
                     .forEach((nodeId, sources) -> sources.stream().forEach(source -> sendReport(nodeId, source)));
         }
-        return Math.min(proofs.getNextRoundNanos(tickNanos), nextReportNanos);
+        return Math.min(proofs.getNextRoundNanos(intervalNanos), nextReportNanos);
     }
 
     void receiveAnnouncements(int fromNodeId, ByteReader body, long nowNanos) {
@@ -141,6 +141,7 @@ final class DeltaSubscriber {
             if (receiver != null) {
                 if (entry.hasRun()) {
                     receiver.receiveRun(run, announcement.schemaVersion, nowNanos);
+                    context.pollSchedule().requestPoll(partition);
                 }
                 receiver.recordNotice(announcement.source, entry.getLastSequence());
             }

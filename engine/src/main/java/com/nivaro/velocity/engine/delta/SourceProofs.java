@@ -83,8 +83,8 @@ public final class SourceProofs {
         return announcedOffsets[source];
     }
 
-    long getNextRoundNanos(long tickNanos) {
-        return Instants.getNextMultiple(lastRound, isRoundRequested ? tickNanos : DeltaIntervals.BACKGROUND_NANOS);
+    long getNextRoundNanos(long intervalNanos) {
+        return Instants.getNextMultiple(lastRound, isRoundRequested ? intervalNanos : DeltaIntervals.BACKGROUND_NANOS);
     }
 
     void startRound(long round) {

@@ -179,6 +179,11 @@ public final class ReadQueue {
         return pendingWeight == 0 ? Instants.NO_DEADLINE : nextTimeoutScanNanos;
     }
 
+    /** Returns whether a read waits for the proofs, the clock or a connection of the shard. */
+    public boolean waitsForShard() {
+        return pendingWeight > 0 && !(secondaryReads.isEmpty() && blockedReads.isEmpty());
+    }
+
     /** Refuses all reads from now on, because the state is about to be replaced or removed. */
     public void close(VelocityException reason) {
         refusal = reason;

@@ -63,7 +63,8 @@ public final class FreshnessRounds {
         if (nowNanos < getDeadlineNanos()) {
             return false;
         }
-        backgroundStartNanos = nowNanos + options.heartbeatNanos();
+        // The heartbeats of all groups of a node fall due together, and so share their wake-ups and packets.
+        backgroundStartNanos = nowNanos - Math.floorMod(nowNanos, options.heartbeatNanos()) + options.heartbeatNanos();
         startRound(nowNanos);
         return true;
     }

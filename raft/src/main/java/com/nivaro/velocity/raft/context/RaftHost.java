@@ -14,6 +14,9 @@ public interface RaftHost {
 
     void endMessage(int nodeId);
 
+    /** Reports that {@code RaftReplica#poll} may have work before the deadline that it has last returned. */
+    default void requestPoll() {}
+
     /** Returns false while the link is down or its buffer is full. The replica then sends no entries. */
     boolean isWritable(int nodeId);
 

@@ -156,6 +156,7 @@ public final class ReplicaContext {
 
     public void requestPoll() {
         isPollRequested = true;
+        host.requestPoll();
     }
 
     public Membership getMembership() {

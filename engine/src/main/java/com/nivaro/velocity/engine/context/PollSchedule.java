@@ -1,0 +1,73 @@
+package com.nivaro.velocity.engine.context;
+
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Selects the replicas that a shard polls: those with input or a due deadline. It holds one element per partition in flat
+ * arrays, so that an idle replica costs no cache miss. Measurements: {@code journal/design/spare-partitions.md}.
+ */
+public final class PollSchedule {
+    /** A shard runs the periodic work of about one replica in this time, however many it has. */
+    private static final long MAINTENANCE_NANOS_PER_REPLICA = TimeUnit.MICROSECONDS.toNanos(300);
+
+    private final boolean[] isPollRequested;
+    private final long[] deadlineNanos;
+    private final long[] maintenanceNanos;
+    private int replicaCount;
+
+    PollSchedule(int partitionCount) {
+        isPollRequested = new boolean[partitionCount];
+        deadlineNanos = new long[partitionCount];
+        maintenanceNanos = new long[partitionCount];
+    }
+
+    public int getReplicaCount() {
+        return replicaCount;
+    }
+
+    public void setReplicaCount(int count) {
+        replicaCount = count;
+        requestAllPolls();
+    }
+
+    /** Includes the replica in the shard's next poll, but does not make that poll due. */
+    public void requestPoll(int partition) {
+        isPollRequested[partition] = true;
+    }
+
+    /** As {@link #requestPoll}, and that poll also runs the replica's checkpoints, comparisons and expiry. */
+    public void requestMaintenance(int partition) {
+        isPollRequested[partition] = true;
+        maintenanceNanos[partition] = Instants.NEVER;
+    }
+
+    /** Calls {@link #requestMaintenance} for every replica, after a change of something that they share. */
+    public void requestAllPolls() {
+        Arrays.fill(isPollRequested, true);
+        Arrays.fill(maintenanceNanos, Instants.NEVER);
+    }
+
+    public boolean isPollDue(int partition, long nowNanos) {
+        return isPollRequested[partition] || nowNanos >= deadlineNanos[partition];
+    }
+
+    /** Ends a poll. A replica that {@code waitsForShard} depends on state of the shard, and is part of its every poll. */
+    public void recordPoll(int partition, long nextDeadlineNanos, boolean waitsForShard) {
+        deadlineNanos[partition] = nextDeadlineNanos;
+        isPollRequested[partition] = waitsForShard || maintenanceNanos[partition] == Instants.NEVER;
+    }
+
+    public long getDeadlineNanos(int partition) {
+        return deadlineNanos[partition];
+    }
+
+    /** Returns whether the replica's periodic work is due. That needs no deadline, because every heartbeat is a poll. */
+    public boolean tryStartMaintenance(int partition, long nowNanos) {
+        if (nowNanos < maintenanceNanos[partition]) {
+            return false;
+        }
+        maintenanceNanos[partition] = nowNanos + replicaCount * MAINTENANCE_NANOS_PER_REPLICA;
+        return true;
+    }
+}
