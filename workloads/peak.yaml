@@ -17,6 +17,7 @@ batch_size: 1                  # requests of a sender that are due at the same i
 zone_weights: ""               # the zones' relative shares of the requests, such as "7 2 1"; by default equal
 
 connection_count: 64           # rounded up, so that every zone has the same number of clients
+light_client_count: 0          # if not 0, this many clients instead: each request picks one, and a sender's clients share an I/O thread
 senders_per_zone: 0            # threads; 0: one for each CPU that benchmarks/run gives them, otherwise 1
 timeout: 2s                    # of one request, with the client's own retries
 attempt_timeout: 0s            # if not 0, an authorization is a call with this timeout, which the generator repeats

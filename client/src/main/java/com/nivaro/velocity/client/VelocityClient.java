@@ -47,8 +47,8 @@ public final class VelocityClient implements AutoCloseable {
     private final CallExecutor calls;
     private volatile boolean hasChangedMetadata;
 
-    VelocityClient(ClientOptions options) {
-        submitter = new Submitter(options);
+    VelocityClient(ClientOptions options, @Nullable VelocityClient ioThreadUser) {
+        submitter = ioThreadUser == null ? new Submitter(options) : ioThreadUser.submitter.createOnSameThread(options);
         calls = new CallExecutor(submitter, options);
     }
 

@@ -23,6 +23,7 @@ public final class VelocityClientBuilder {
     private @Nullable String zone;
     private Duration timeout = Duration.ofSeconds(2);
     private ThreadFactory threadFactory = new DefaultThreadFactory("velocity-client", true);
+    private @Nullable VelocityClient ioThreadUser;
     private boolean readYourWrites;
     private boolean checksClock = true;
     private int maxInFlight = 65_536;
@@ -56,6 +57,16 @@ public final class VelocityClientBuilder {
     /** Sets the source of the client's one I/O thread, which creates all of its sockets. */
     public VelocityClientBuilder threadFactory(ThreadFactory factory) {
         threadFactory = factory;
+        return this;
+    }
+
+    /**
+     * Runs the client on the I/O thread of {@code other}, which then ends with the last of its clients. That saves a thread,
+     * and most wake-ups of clients with few requests each. Off by default, because a slow callback delays all of these
+     * clients. Turn it on in a process with many clients ({@code journal/design/many-clients.md}).
+     */
+    public VelocityClientBuilder shareIoThread(@Nullable VelocityClient other) {
+        ioThreadUser = other;
         return this;
     }
 
@@ -113,7 +124,7 @@ public final class VelocityClientBuilder {
 
     /** Returns a client that connects in the background. Its calls wait for a node until their own timeout. */
     public VelocityClient build() {
-        return new VelocityClient(createOptions());
+        return new VelocityClient(createOptions(), ioThreadUser);
     }
 
     /** Returns a client once a node has answered. Throws {@code NO_QUORUM} after the timeout or 5 s, whichever is longer. */

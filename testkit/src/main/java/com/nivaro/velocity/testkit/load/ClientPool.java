@@ -43,7 +43,9 @@ final class ClientPool implements AutoCloseable {
                         : options.threadFactoryByZone().keySet()));
         int clientsPerZone = Math.max(
                 workload.sendersPerZone(),
-                Math.ceilDiv(workload.connectionCount(), connectionsPerClient * zones.size()));
+                workload.lightClientCount() > 0
+                        ? Math.ceilDiv(workload.lightClientCount(), zones.size())
+                        : Math.ceilDiv(workload.connectionCount(), connectionsPerClient * zones.size()));
         clientCount = clientsPerZone * zones.size();
         senderCount = Math.min(
                 clientCount,
@@ -96,6 +98,7 @@ final class ClientPool implements AutoCloseable {
                     .credential(options.credential())
                     .zone(zones.get(index % zones.size()))
                     .threadFactory(getThreadFactory(getSenderIndex(index)))
+                    .shareIoThread(workload.lightClientCount() > 0 && index >= senderCount ? clients.get(getSenderIndex(index)) : null)
                     .observer(null)
                     .timeout(workload.timeout())
                     .maxInFlight(getMaxInFlightPerClient())

@@ -23,6 +23,7 @@ public record Workload(
         int batchSize,
         String zoneWeights,
         int connectionCount,
+        int lightClientCount,
         int sendersPerZone,
         Duration timeout,
         Duration attemptTimeout,
@@ -87,6 +88,7 @@ public record Workload(
         requireRange("surge_duration in ms beyond whole seconds", surgeDuration.toMillisPart(), 0, 0);
         requireRange("surge_factor", surgeFactor, 1, 100);
         requireRange("connection_count", connectionCount, 1, 100_000);
+        requireRange("light_client_count", lightClientCount, 0, 100_000);
         requireRange("senders_per_zone", sendersPerZone, 0, 64);
         requireRange("timeout in ms", timeout.toMillis(), 1, MAX_MILLIS);
         requireRange("max_in_flight", maxInFlight, 1, MAX_COUNT);

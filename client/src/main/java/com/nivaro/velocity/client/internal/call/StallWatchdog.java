@@ -1,5 +1,6 @@
 package com.nivaro.velocity.client.internal.call;
 
+import java.util.concurrent.CompletableFuture;
 import com.nivaro.velocity.client.internal.routing.Request;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MonotonicClock;
@@ -40,14 +41,14 @@ final class StallWatchdog {
         this.unfinishedRequests = unfinishedRequests;
     }
 
-    /** Watches {@code eventLoop} until it terminates. {@code unfinishedRequests} is called on another thread. */
-    static void watchLoop(SingleThreadEventExecutor eventLoop, Supplier<Stream<Request<?>>> unfinishedRequests) {
+    /** Watches {@code eventLoop} until {@code termination} completes. {@code unfinishedRequests} is called on another thread. */
+    static void watchLoop(SingleThreadEventExecutor eventLoop, CompletableFuture<?> termination, Supplier<Stream<Request<?>>> unfinishedRequests) {
         Future<?> checks = SCHEDULER.scheduleWithFixedDelay(
                 new StallWatchdog(eventLoop, unfinishedRequests)::checkLoop,
                 CHECK_INTERVAL_MILLIS,
                 CHECK_INTERVAL_MILLIS,
                 TimeUnit.MILLISECONDS);
-        eventLoop.terminationFuture().addListener(terminated -> checks.cancel(false));
+        termination.thenRun(() -> checks.cancel(false));
     }
 
     private static ScheduledThreadPoolExecutor createScheduler() {

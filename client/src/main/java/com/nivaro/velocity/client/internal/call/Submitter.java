@@ -1,5 +1,8 @@
 package com.nivaro.velocity.client.internal.call;
 
+import io.netty.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.ExecutionException;
 import com.nivaro.velocity.client.internal.codec.ClusterMetadata;
 import com.nivaro.velocity.client.internal.routing.ClientFuture;
 import com.nivaro.velocity.client.internal.routing.ClientOptions;
@@ -25,18 +28,18 @@ import java.util.stream.StreamSupport;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 import org.jspecify.annotations.Nullable;
 
-/** Owns the I/O thread, bounds the requests in flight and passes them to that thread. Thread-safe. */
+/** Bounds the requests in flight of one client, and passes them to its I/O thread. Thread-safe. */
 public final class Submitter {
     /** Responses are read between two batches of this size. */
     private static final int MAX_BATCH_SIZE = 2048;
 
-    private static final int MAX_WRITES_PER_SECOND = 8_000;
 
     private static final long MAX_DRAIN_NANOS = TimeUnit.DAYS.toNanos(1);
 
     /** Bounds the wait for an I/O thread that a callback blocks. */
     private static final long STOP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    private final IoThread ioThread;
     private final PacedEventLoop eventLoop;
     private final Dispatcher dispatcher;
     private final int maxInFlight;
@@ -45,7 +48,10 @@ public final class Submitter {
     /** Bounded by {@code inFlight}. */
     private final Queue<Request<?>> queue = new MpscUnboundedAtomicArrayQueue<>(1024);
 
-    private final AtomicBoolean wakeUpRequested = new AtomicBoolean();
+    private final AtomicBoolean isPollRequested = new AtomicBoolean();
+    /** Completes once the client has stopped, and its I/O thread too unless another client still uses that. */
+    private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
+
 
     private volatile boolean closing;
 
@@ -53,12 +59,25 @@ public final class Submitter {
     private volatile boolean stopped;
 
     public Submitter(ClientOptions options) {
+        this(options, new IoThread(options.threadFactory()));
+    }
+
+    private Submitter(ClientOptions options, IoThread ioThread) {
         maxInFlight = options.maxInFlight();
-        eventLoop = new PacedEventLoop(
-                options.threadFactory(), MAX_WRITES_PER_SECOND, MonotonicClock::nanoTime, this::sendRequests);
+        this.ioThread = ioThread;
+        eventLoop = ioThread.eventLoop;
         dispatcher = new Dispatcher(eventLoop, options, inFlight);
-        eventLoop.execute(dispatcher.getPool()::start);
-        StallWatchdog.watchLoop(eventLoop, () -> Stream.concat(streamQueue(), dispatcher.streamRequests()));
+        eventLoop.execute(() -> dispatcher.getPool().start(() -> ioThread.requestFlush(this)));
+        StallWatchdog.watchLoop(
+                eventLoop, termination, () -> Stream.concat(streamQueue(), dispatcher.streamRequests()));
+    }
+
+    /** Returns the submitter of another client on the same I/O thread. */
+    public Submitter createOnSameThread(ClientOptions options) {
+        if (!ioThread.tryAddClient()) {
+            throw new VelocityException(ErrorCode.CLIENT_CLOSED, "every client of the shared I/O thread is closed");
+        }
+        return new Submitter(options, ioThread);
     }
 
     public @Nullable ClusterMetadata getMetadata() {
@@ -82,7 +101,7 @@ public final class Submitter {
             return request;
         }
         queue.add(request);
-        if (!wakeUpRequested.get() && wakeUpRequested.compareAndSet(false, true)) {
+        if (requestPoll()) {
             runOnIoThread(() -> {});
         }
         if (stopped) {
@@ -126,27 +145,41 @@ public final class Submitter {
         return closing;
     }
 
-    /** Stops the I/O thread once no request is left, or after {@code drainTimeout}. Other threads wait for that. */
+    /** Stops the client once no request is left, or after {@code drainTimeout}. Other threads wait for that. */
     public void close(Duration drainTimeout) {
         long drainNanos = Math.min(Math.max(0, TimeUnit.NANOSECONDS.convert(drainTimeout)), MAX_DRAIN_NANOS);
         closing = true;
-        runOnIoThread(() -> eventLoop.schedule(this::stopLoop, drainNanos, TimeUnit.NANOSECONDS));
+        runOnIoThread(() -> {
+            Future<?> timeout = eventLoop.schedule(this::stopClient, drainNanos, TimeUnit.NANOSECONDS);
+            termination.thenRun(() -> timeout.cancel(false));
+            if (requestPoll()) {
+                runOnIoThread(() -> {});
+            }
+        });
         try {
             if (!isIoThread()) {
-                eventLoop.terminationFuture().await(drainNanos + STOP_TIMEOUT_NANOS, TimeUnit.NANOSECONDS);
+                termination.get(drainNanos + STOP_TIMEOUT_NANOS, TimeUnit.NANOSECONDS);
             }
         } catch (InterruptedException exception) {
-            runOnIoThread(this::stopLoop);
+            runOnIoThread(this::stopClient);
             Thread.currentThread().interrupt();
+        } catch (ExecutionException | TimeoutException exception) {
+            // A callback blocks the I/O thread, which stops the client when it returns.
         }
     }
 
-    private void stopLoop() {
+    private void stopClient() {
         if (!stopped) {
             stopped = true;
             dispatcher.close();
             failQueuedRequests();
-            eventLoop.shutdownGracefully(0, STOP_TIMEOUT_NANOS, TimeUnit.NANOSECONDS);
+            if (ioThread.removeClient()) {
+                eventLoop
+                        .shutdownGracefully(0, STOP_TIMEOUT_NANOS, TimeUnit.NANOSECONDS)
+                        .addListener(terminated -> termination.complete(null));
+            } else {
+                termination.complete(null);
+            }
         }
     }
 
@@ -165,24 +198,34 @@ public final class Submitter {
         }
     }
 
-    /** Runs in every iteration of the event loop, and returns its next deadline. */
-    private long sendRequests() {
+    /** Returns whether the caller must wake the I/O thread. */
+    private boolean requestPoll() {
+        return !isPollRequested.get() && isPollRequested.compareAndSet(false, true) && ioThread.requestPoll(this);
+    }
+
+    /** Returns the number of connections that had output. Only for the I/O thread. */
+    int flushConnections() {
+        return dispatcher.getPool().flush();
+    }
+
+    /** Dispatches a batch of the queued requests, and returns whether more remain. Only for the I/O thread. */
+    boolean sendRequests(long nowNanos) {
         if (stopped) {
-            return Long.MAX_VALUE;
+            return false;
         }
         // A producer that saw the flag set has already added its request, so the loop below finds it.
-        wakeUpRequested.set(false);
-        long nowNanos = MonotonicClock.nanoTime();
+        isPollRequested.set(false);
         Request<?> request;
         int count = 0;
         for (; count < MAX_BATCH_SIZE && (request = queue.poll()) != null; count++) {
             dispatcher.addRequest(request, nowNanos);
         }
         if (closing && dispatcher.isIdle() && queue.isEmpty()) {
-            eventLoop.execute(this::stopLoop);
+            eventLoop.execute(this::stopClient);
+        } else if ((closing || count == MAX_BATCH_SIZE) && isPollRequested.compareAndSet(false, true)) {
+            ioThread.repeatPoll(this);
         }
-        eventLoop.writeDeferrable(dispatcher.getPool()::flush);
-        return count == MAX_BATCH_SIZE ? nowNanos : Long.MAX_VALUE;
+        return count == MAX_BATCH_SIZE;
     }
 
     /** Synchronized because the queue allows one consumer at a time. */

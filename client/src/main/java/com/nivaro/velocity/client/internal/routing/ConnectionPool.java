@@ -1,5 +1,6 @@
 package com.nivaro.velocity.client.internal.routing;
 
+import java.util.concurrent.Future;
 import com.nivaro.velocity.client.internal.codec.ClusterMetadata;
 import com.nivaro.velocity.client.internal.connection.Connection;
 import com.nivaro.velocity.client.internal.connection.ConnectionListener;
@@ -48,6 +49,8 @@ public final class ConnectionPool implements ConnectionListener {
     private int defaultShardCount;
 
     private boolean closed;
+    private Runnable flushListener = () -> {};
+    private @Nullable Future<?> healthChecks;
     private volatile @Nullable ClusterMetadata metadata;
     private @Nullable VelocityException clientRefusal;
 
@@ -57,9 +60,11 @@ public final class ConnectionPool implements ConnectionListener {
         this.options = options;
     }
 
-    public void start() {
+    /** {@code listener} runs whenever the pool comes to need a {@link #flush}. */
+    public void start(Runnable listener) {
+        flushListener = listener;
         openSeeds();
-        eventLoop.scheduleWithFixedDelay(
+        healthChecks = eventLoop.scheduleWithFixedDelay(
                 this::checkHealth,
                 Connection.HEALTH_CHECK_INTERVAL_MILLIS,
                 Connection.HEALTH_CHECK_INTERVAL_MILLIS,
@@ -169,6 +174,9 @@ public final class ConnectionPool implements ConnectionListener {
 
     @Override
     public void requestFlush(Connection connection) {
+        if (unflushedConnections.isEmpty()) {
+            flushListener.run();
+        }
         unflushedConnections.add(connection);
     }
 
@@ -184,6 +192,9 @@ public final class ConnectionPool implements ConnectionListener {
 
     void close() {
         closed = true;
+        if (healthChecks != null) {
+            healthChecks.cancel(false);
+        }
         forEachConnection(Connection::close);
     }
 
