@@ -39,6 +39,9 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 | | Threads and sockets | [Node runtime](design/node-runtime.md) |
 | | CPU affinity | [Thread placement](design/thread-placement.md) |
 | | Batching of socket writes | [Write pacing](design/write-pacing.md) |
+| | The tick of a busy shard | [Tick](design/tick.md) |
+| | Many partitions on a shard | [Spare partitions](design/spare-partitions.md) |
+| | Hundreds of light clients | [Many clients](design/many-clients.md) |
 | | Answering from the client's zone | [Local answers](design/local-answers.md) |
 | | Applying an event | [Apply path](design/apply-path.md) |
 | | Refusing writes under overload | [Write admission](design/write-admission.md) |

@@ -61,6 +61,26 @@ class LifecycleTest extends FakeClusterFixture {
     }
 
     @Test
+    void keepsASharedThreadUntilItsLastClientIsClosed() throws Exception {
+        CompletableFuture<Thread> ioThread = new CompletableFuture<>();
+        VelocityClient first = cluster.createBuilder()
+                .threadFactory(task -> {
+                    ioThread.complete(new Thread(task));
+                    return ioThread.join();
+                })
+                .connect();
+        replaceClient(cluster.createBuilder().shareIoThread(first));
+        first.close();
+        CompletableFuture<Thread> callback = startAppend().thenApply(result -> Thread.currentThread());
+        cluster.takeRequest(FrameType.APPEND, 1).answerAppend(1);
+        assertThat(callback.get()).isSameAs(ioThread.get());
+        client.close();
+        ioThread.get().join();
+        assertThatThrownBy(() -> cluster.createBuilder().shareIoThread(first).build())
+                .hasMessageContaining("every client of the shared I/O thread is closed");
+    }
+
+    @Test
     void failsCallsAfterClose() {
         client.close();
         assertFailure(startAppend(), ErrorCode.CLIENT_CLOSED, "closed");

@@ -63,8 +63,8 @@ public final class FreshnessRounds {
         if (nowNanos < getDeadlineNanos()) {
             return false;
         }
-        // The heartbeats of all groups of a node fall due together, and so share their wake-ups and packets.
-        backgroundStartNanos = nowNanos - Math.floorMod(nowNanos, options.heartbeatNanos()) + options.heartbeatNanos();
+        // The heartbeats of a node's groups fall due at two common instants, and so share wake-ups and packets.
+        backgroundStartNanos = nowNanos - Math.floorMod(nowNanos, options.heartbeatNanos() / 2) + options.heartbeatNanos();
         startRound(nowNanos);
         return true;
     }
