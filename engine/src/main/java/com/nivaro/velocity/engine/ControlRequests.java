@@ -14,8 +14,7 @@ record ControlRequests(ReplicaSet replicas, StatusReporter statusReporter) {
             case PING -> request.answerEmpty();
             case STATUS -> request.answer(statusReporter.getStatus()::write);
             case CHECKPOINT -> getReplicaState(partition).requestCheckpoint(request);
-            case BACKUP_STEP ->
-                getReplicaState(partition).receiveBackupStep(request, body, arrivalNanos);
+            case BACKUP_STEP -> getReplicaState(partition).receiveBackupStep(request, body, arrivalNanos);
             case ACCEPT_DATA_LOSS -> {
                 replicas.getReplica(partition).getRaft().acceptDataLoss(LossCommand.readGivenUpNodeIds(body));
                 request.answerEmpty();

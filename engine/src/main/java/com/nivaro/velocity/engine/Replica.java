@@ -127,7 +127,9 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
 
     /** Returns whether a request may be waiting for something that changes without input to this replica. */
     boolean waitsForShard() {
-        return reads.waitsForShard() || !context.clock().isKnown() || context.writeBudget().isExhausted();
+        return reads.waitsForShard()
+                || !context.clock().isKnown()
+                || context.writeBudget().isExhausted();
     }
 
     void requestMaintenance() {

@@ -1,12 +1,12 @@
 package com.nivaro.velocity.engine;
 
-import java.util.Objects;
 import com.nivaro.velocity.engine.context.PollSchedule;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas of a shard, and the removed ones whose files are still in use. */

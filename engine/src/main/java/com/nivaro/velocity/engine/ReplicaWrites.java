@@ -1,7 +1,7 @@
 package com.nivaro.velocity.engine;
 
-import com.nivaro.velocity.engine.context.EntryPacer;
 import com.nivaro.velocity.engine.checkpoint.ReplicaState;
+import com.nivaro.velocity.engine.context.EntryPacer;
 import com.nivaro.velocity.engine.context.Instants;
 import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.engine.delta.CommandLog;

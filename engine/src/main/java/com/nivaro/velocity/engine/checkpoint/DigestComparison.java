@@ -198,7 +198,10 @@ public final class DigestComparison {
             compareSamples(nowNanos);
         }
         if (nowNanos >= nextVerificationNanos) {
-            nextVerificationNanos = nowNanos + Math.max(MIN_VERIFICATION_INTERVAL_NANOS, context.pollSchedule().getReplicaCount() * VERIFICATION_NANOS_PER_REPLICA);
+            nextVerificationNanos = nowNanos
+                    + Math.max(
+                            MIN_VERIFICATION_INTERVAL_NANOS,
+                            context.pollSchedule().getReplicaCount() * VERIFICATION_NANOS_PER_REPLICA);
             verifyWindows(nowNanos);
             if (!raft.isOwner()) {
                 digest.clearPeerProbes();

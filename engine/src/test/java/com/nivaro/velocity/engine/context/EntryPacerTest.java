@@ -18,7 +18,8 @@ class EntryPacerTest {
     @Test
     void dividesTheLimitEquallyAmongBusyOwners() {
         for (int count : countEntries(16)) {
-            assertThat(count).isBetween(290, 340);
+            // A sixteenth of the limit, and the entries until the backlog has built up.
+            assertThat(count).isBetween(312, 360);
         }
     }
 

@@ -64,7 +64,8 @@ public final class FreshnessRounds {
             return false;
         }
         // The heartbeats of a node's groups fall due at two common instants, and so share wake-ups and packets.
-        backgroundStartNanos = nowNanos - Math.floorMod(nowNanos, options.heartbeatNanos() / 2) + options.heartbeatNanos();
+        backgroundStartNanos =
+                nowNanos - Math.floorMod(nowNanos, options.heartbeatNanos() / 2) + options.heartbeatNanos();
         startRound(nowNanos);
         return true;
     }

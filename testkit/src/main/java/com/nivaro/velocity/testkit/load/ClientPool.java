@@ -98,7 +98,10 @@ final class ClientPool implements AutoCloseable {
                     .credential(options.credential())
                     .zone(zones.get(index % zones.size()))
                     .threadFactory(getThreadFactory(getSenderIndex(index)))
-                    .shareIoThread(workload.lightClientCount() > 0 && index >= senderCount ? clients.get(getSenderIndex(index)) : null)
+                    .shareIoThread(
+                            workload.lightClientCount() > 0 && index >= senderCount
+                                    ? clients.get(getSenderIndex(index))
+                                    : null)
                     .observer(null)
                     .timeout(workload.timeout())
                     .maxInFlight(getMaxInFlightPerClient())

@@ -70,7 +70,8 @@ final class Sender implements Runnable {
 
     private void sendArrival(long dueNanos, long nowNanos) {
         if (workload.lightClientCount() > 0) {
-            ownClientIndex = senderIndex + senderCount * random.nextInt(Math.ceilDiv(clientCount - senderIndex, senderCount));
+            ownClientIndex =
+                    senderIndex + senderCount * random.nextInt(Math.ceilDiv(clientCount - senderIndex, senderCount));
         } else if (nowNanos >= clientSwitchNanos) {
             ownClientIndex = ownClientIndex + senderCount < clientCount ? ownClientIndex + senderCount : senderIndex;
             clientSwitchNanos = nowNanos + ArrivalProcess.MIN_PARK_NANOS;

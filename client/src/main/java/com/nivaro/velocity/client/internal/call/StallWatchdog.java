@@ -1,12 +1,12 @@
 package com.nivaro.velocity.client.internal.call;
 
-import java.util.concurrent.CompletableFuture;
 import com.nivaro.velocity.client.internal.routing.Request;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.VelocityException;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.SingleThreadEventExecutor;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -42,7 +42,10 @@ final class StallWatchdog {
     }
 
     /** Watches {@code eventLoop} until {@code termination} completes. {@code unfinishedRequests} is called on another thread. */
-    static void watchLoop(SingleThreadEventExecutor eventLoop, CompletableFuture<?> termination, Supplier<Stream<Request<?>>> unfinishedRequests) {
+    static void watchLoop(
+            SingleThreadEventExecutor eventLoop,
+            CompletableFuture<?> termination,
+            Supplier<Stream<Request<?>>> unfinishedRequests) {
         Future<?> checks = SCHEDULER.scheduleWithFixedDelay(
                 new StallWatchdog(eventLoop, unfinishedRequests)::checkLoop,
                 CHECK_INTERVAL_MILLIS,

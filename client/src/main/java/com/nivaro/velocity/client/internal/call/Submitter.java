@@ -1,8 +1,5 @@
 package com.nivaro.velocity.client.internal.call;
 
-import io.netty.util.concurrent.Future;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.ExecutionException;
 import com.nivaro.velocity.client.internal.codec.ClusterMetadata;
 import com.nivaro.velocity.client.internal.routing.ClientFuture;
 import com.nivaro.velocity.client.internal.routing.ClientOptions;
@@ -10,18 +7,20 @@ import com.nivaro.velocity.client.internal.routing.Dispatcher;
 import com.nivaro.velocity.client.internal.routing.InFlightLimit;
 import com.nivaro.velocity.client.internal.routing.Request;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.transport.PacedEventLoop;
+import io.netty.util.concurrent.Future;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Spliterators;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -32,7 +31,6 @@ import org.jspecify.annotations.Nullable;
 public final class Submitter {
     /** Responses are read between two batches of this size. */
     private static final int MAX_BATCH_SIZE = 2048;
-
 
     private static final long MAX_DRAIN_NANOS = TimeUnit.DAYS.toNanos(1);
 
@@ -51,7 +49,6 @@ public final class Submitter {
     private final AtomicBoolean isPollRequested = new AtomicBoolean();
     /** Completes once the client has stopped, and its I/O thread too unless another client still uses that. */
     private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
-
 
     private volatile boolean closing;
 

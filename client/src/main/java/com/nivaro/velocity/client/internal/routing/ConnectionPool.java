@@ -1,6 +1,5 @@
 package com.nivaro.velocity.client.internal.routing;
 
-import java.util.concurrent.Future;
 import com.nivaro.velocity.client.internal.codec.ClusterMetadata;
 import com.nivaro.velocity.client.internal.connection.Connection;
 import com.nivaro.velocity.client.internal.connection.ConnectionListener;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
