@@ -9,7 +9,8 @@ import java.util.concurrent.TimeUnit;
  * @param checkpointBytes the most change that a partition collects in memory before it starts a checkpoint
  * @param checkpointIntervalNanos the longest that any change waits for a checkpoint, which bounds replay at start
  * @param maxPendingRequests the number of unanswered writes, and of unanswered reads, beyond which more are refused;
- *     a request counts several times if it is large or reads many records, so that this also bounds their memory
+ *     a request counts several times if it is large or reads many records, so that this also bounds their memory.
+ *     {@code WriteAdmission} raises it for a partition that commits them quickly
  * @param outboxMemoryBytes the size of untrimmed secondary-key deltas beyond which the oldest move to disk
  * @param maxBackupEntryBytes the size of the log entries that a backup may record in memory between its steps
  */

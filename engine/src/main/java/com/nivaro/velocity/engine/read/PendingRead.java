@@ -23,6 +23,9 @@ final class PendingRead {
 
     long requiredRound = NO_ROUND;
 
+    /** While it is blocked, no scan checks it earlier. */
+    long nextCheckNanos = Long.MIN_VALUE;
+
     /** The checkpointed value of each record key, valid while no further checkpoint has completed. */
     List<byte @Nullable []> checkpointedRecords = List.of();
 

@@ -34,6 +34,7 @@ public final class ReadQueue {
     private static final long SCAN_INTERVAL_NANOS_PER_READ = 500;
 
     private static final long TIMEOUT_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final int MAX_READS_WITHOUT_BACKOFF = 256;
     private static final int POSITIONS_PER_WEIGHT = 64;
     private static final int PREFETCH_COUNT = 32;
 
@@ -159,9 +160,7 @@ public final class ReadQueue {
         if (nowNanos >= nextScanNanos && (scansTimeouts || progress != scannedProgress)) {
             scannedProgress = progress;
             nextScanNanos = nowNanos + blockedReads.size() * SCAN_INTERVAL_NANOS_PER_READ;
-            while (!blockedReads.isEmpty()) {
-                dueReads.add(blockedReads.remove());
-            }
+            takeBlockedReads(nowNanos);
         }
         if (scansTimeouts) {
             nextTimeoutScanNanos = nowNanos + TIMEOUT_SCAN_INTERVAL_NANOS;
@@ -210,6 +209,21 @@ public final class ReadQueue {
     private void takeProvenReads(ArrayDeque<PendingRead> reads, Freshness freshness) {
         while (!reads.isEmpty() && reads.getFirst().requiredRound <= freshness.getProvenRound()) {
             dueReads.add(reads.remove());
+        }
+    }
+
+    /** Among many, a read is checked again after half of its wait so far, so that its checks do not grow with the wait. */
+    private void takeBlockedReads(long nowNanos) {
+        boolean backsOff = blockedReads.size() > MAX_READS_WITHOUT_BACKOFF;
+        for (int count = blockedReads.size(); count > 0; count--) {
+            PendingRead read = blockedReads.remove();
+            if (backsOff && nowNanos < read.nextCheckNanos) {
+                blockedReads.add(read);
+            } else {
+                long dueNanos = nowNanos < read.partialAnswerNanos ? read.partialAnswerNanos : read.request.deadlineNanos();
+                read.nextCheckNanos = Math.min(dueNanos, nowNanos + (nowNanos - read.request.startNanos()) / 2);
+                dueReads.add(read);
+            }
         }
     }
 

@@ -12,6 +12,12 @@ final class LogBacklog {
     /** This much is always admitted. If each commit is slow whatever its size, refusals would only shrink the entries. */
     private static final int MIN_REFUSED_WEIGHT = 256;
 
+    /** A queue that commits within this time holds the writes of a stall, and is not overload yet. */
+    private static final long MAX_QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    /** Much longer than a stall, so that one does not lower the throughput just when it counts. */
+    private static final long THROUGHPUT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final RaftReplica raft;
     private final DrainRate drainRate = new DrainRate();
 
@@ -21,8 +27,13 @@ final class LogBacklog {
     private long timedStartNanos;
     private long lastCommitNanos;
 
-    LogBacklog(RaftReplica raft) {
+    private long intervalStartNanos;
+    private long intervalWeight;
+    private long timelyWeight;
+
+    LogBacklog(RaftReplica raft, long nowNanos) {
         this.raft = raft;
+        intervalStartNanos = nowNanos;
     }
 
     void update(long nowNanos) {
@@ -33,10 +44,21 @@ final class LogBacklog {
             timedStartNanos = nowNanos;
         }
         drainRate.update(Math.max(lastCommitNanos, nowNanos - timedStartNanos) > MAX_COMMIT_NANOS, nowNanos);
+        if (nowNanos - intervalStartNanos >= THROUGHPUT_INTERVAL_NANOS) {
+            timelyWeight = intervalWeight * MAX_QUEUEING_NANOS / (nowNanos - intervalStartNanos);
+            intervalStartNanos = nowNanos;
+            intervalWeight = 0;
+        }
     }
 
     void recordApplied(int weight) {
         drainRate.recordDrained(weight);
+        intervalWeight += weight;
+    }
+
+    /** Returns the weight that the partition has recently committed in {@link #MAX_QUEUEING_NANOS}. */
+    long getTimelyWeight() {
+        return timelyWeight;
     }
 
     /** Returns whether {@code request} would wait for more than half of its timeout behind {@code pendingWeight}. */

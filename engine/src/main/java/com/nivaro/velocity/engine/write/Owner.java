@@ -78,7 +78,7 @@ public final class Owner {
         lookups = new RecordLookups(state, storage, budget);
         latches = new RecordLatches(state::hashRecordKey, lookups::addWrite);
         proposer = new EntryProposer(context, raft, state, horizonLag, nowNanos);
-        logBacklog = new LogBacklog(raft);
+        logBacklog = new LogBacklog(raft, nowNanos);
         schemaUpdater = new SchemaUpdater(context.schemas(), state, proposer);
         backfiller = new Backfiller(context, raft, state, storage, checkpointer);
         // A pending version can wait for log time to advance, which a change of owner must not postpone.
@@ -121,6 +121,10 @@ public final class Owner {
 
     int getPendingWeight() {
         return pendingWeight;
+    }
+
+    long getTimelyWeight() {
+        return logBacklog.getTimelyWeight();
     }
 
     boolean isLogTooSlowFor(Request request) {

@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 /** Decides whether a replica takes a write, validates it, and passes it to the {@link Owner} once that is ready. */
 public final class WriteAdmission {
     private static final long MAX_UNAPPLIED_BYTES = 16L << 20;
+
+    /** A partition's queue can be this many times {@code EngineOptions#maxPendingRequests}, if it drains in time. */
+    private static final int MAX_QUEUE_FACTOR = 4;
+
     private static final String TOO_MANY_WRITES = "the partition has too many pending writes";
 
     private final ShardContext context;
@@ -106,7 +110,17 @@ public final class WriteAdmission {
 
     private int getPendingWeight() {
         Owner owner = currentOwner.get();
-        return deferredWrites.getWeight() + (owner == null ? 0 : owner.getPendingWeight());
+        return deferredWrites.getWeight() + (owner == null ? 0 : getCountedWeight(owner));
+    }
+
+    /**
+     * Leaves out the weight by which the throughput raises the limit, so that the limit is a queueing delay. A node's
+     * queues together then grow by what it commits in that delay, however many partitions it has.
+     */
+    private int getCountedWeight(Owner owner) {
+        int maxWeight = context.config().options().maxPendingRequests();
+        int extraWeight = Math.clamp(owner.getTimelyWeight() - maxWeight, 0, (MAX_QUEUE_FACTOR - 1) * maxWeight);
+        return Math.max(0, owner.getPendingWeight() - extraWeight);
     }
 
     private void prepareWrite(Owner owner, FrameType type, Request request, ByteReader body) {
@@ -115,7 +129,7 @@ public final class WriteAdmission {
         try {
             PreparedWrite prepared = state.prepareWrite(type, body);
             // A deferred write was admitted by the size of its body alone.
-            if (owner.getPendingWeight() >= 2L * context.config().options().maxPendingRequests()) {
+            if (getCountedWeight(owner) >= 2L * context.config().options().maxPendingRequests()) {
                 request.refuse(ErrorCode.OVERLOADED, TOO_MANY_WRITES);
                 return;
             }
