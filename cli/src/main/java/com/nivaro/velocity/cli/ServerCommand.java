@@ -1,5 +1,6 @@
 package com.nivaro.velocity.cli;
 
+import com.nivaro.velocity.server.warmup.WarmUp;
 import com.nivaro.velocity.server.Node;
 import com.nivaro.velocity.server.StoredLevels;
 import com.nivaro.velocity.server.config.NodeConfig;
@@ -41,7 +42,7 @@ final class ServerCommand implements Callable<Integer> {
         Thread shutdownHook = new Thread(() -> closeAndExit(startedNode), "shutdown");
         Runtime.getRuntime().addShutdownHook(shutdownHook);
         try {
-            startedNode.complete(Node.start(config));
+            startedNode.complete(Node.start(config, WarmUp.fromSystemProperty()));
         } finally {
             if (!startedNode.isDone()) {
                 Runtime.getRuntime().removeShutdownHook(shutdownHook);

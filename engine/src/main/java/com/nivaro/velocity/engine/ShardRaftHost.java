@@ -58,7 +58,7 @@ abstract class ShardRaftHost implements RaftHost {
 
     @Override
     public boolean isNodeCatchingUp() {
-        return context.host().isNodeCatchingUp();
+        return context.host().isNodeCatchingUp() || context.host().isSettling();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server;
 
+import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
@@ -82,6 +83,20 @@ final class MetadataBootstrap {
             waitForState();
         }
         return Objects.requireNonNull(emptyNode.getSnapshot());
+    }
+
+    /** Returns whether this node has run before, and a node with which it shares a group does not run now. */
+    boolean isClusterWaiting(ClusterLayout layout) {
+        List<NodeAddress> peers = layout.streamGroups()
+                .filter(group -> layout.hasReplica(group, config.nodeId()))
+                .boxed()
+                .flatMap(group -> layout.getReplicas(group).stream())
+                .filter(node -> node.id() != config.nodeId())
+                .distinct()
+                .toList();
+        return emptyNode.getSnapshot() == null
+                && NodeCalls.callNodes(peers, calls::fetchState).values().stream()
+                        .anyMatch(CompletableFuture::isCompletedExceptionally);
     }
 
     /** Both ports are open meanwhile, for {@code velocity cluster init}, probes, metrics and the reason of the wait. */

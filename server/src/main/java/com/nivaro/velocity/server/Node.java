@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server;
 
+import java.util.function.BooleanSupplier;
 import com.nivaro.velocity.client.RequestRouter;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.client.admin.NodeConditions;
@@ -88,6 +89,18 @@ public final class Node implements AutoCloseable {
     private static final Duration SLOW_TASK_INTERVAL = Duration.ofSeconds(1);
     private static final int PERIODIC_THREAD_COUNT = 3;
 
+    /** Work that precedes the recovery of a node's data. Meanwhile its peers and clients learn that it is starting. */
+    public interface StartHook {
+        /**
+         * Runs on the starting thread.
+         *
+         * @param schemaText that of the cluster's latest schema version
+         * @param isClusterWaiting asks the peers whether a partition may lack a majority without this node
+         */
+        void runBeforeRecovery(
+                NodeConfig config, String schemaText, @Nullable NodeTls tls, BooleanSupplier isClusterWaiting);
+    }
+
     private final NodeConfig config;
     private final List<ShardThread> shards = new ArrayList<>();
 
@@ -117,9 +130,13 @@ public final class Node implements AutoCloseable {
 
     /** As {@link #start(Path)}, with settings that are already loaded. */
     public static Node start(NodeConfig config) throws IOException {
+        return start(config, (_, _, _, _) -> {});
+    }
+
+    public static Node start(NodeConfig config, StartHook hook) throws IOException {
         Node node = new Node(config);
         try {
-            node.openResources();
+            node.openResources(hook);
         } catch (IOException | RuntimeException failure) {
             node.closeResources();
             throw failure;
@@ -152,7 +169,17 @@ public final class Node implements AutoCloseable {
         }
     }
 
-    private void openResources() throws IOException {
+    /** Stops without a handover, which looks like a crash to the other nodes. */
+    public synchronized void abort() {
+        closeResources();
+    }
+
+    /** Makes every shard sleep for {@code duration}, which looks like a pause of the process. Returns at once. */
+    public void pauseShards(Duration duration) {
+        shards.forEach(shard -> shard.executeTask(() -> LockSupport.parkNanos(duration.toNanos())));
+    }
+
+    private void openResources(StartHook hook) throws IOException {
         long startNanos = MonotonicClock.nanoTime();
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         List.of(
@@ -172,8 +199,8 @@ public final class Node implements AutoCloseable {
         DataDirectory directory = register(DataDirectory.open(config.dataDirectory(), identity));
         byte[] fingerprint = identity.computeClusterFingerprint();
         String localServer = getLocalServer(self, tls);
-        MetadataSnapshot snapshot =
-                new MetadataBootstrap(config, directory, fingerprint, tls, localServer).loadSnapshot();
+        MetadataBootstrap bootstrap = new MetadataBootstrap(config, directory, fingerprint, tls, localServer);
+        MetadataSnapshot snapshot = bootstrap.loadSnapshot();
         ClusterView view = new ClusterView(snapshot.state(), config);
         ConfiguredSchema.logDifferences(view.getSchema(), config);
         NodeSecurity security = register(new NodeSecurity(config.security(), config.nodeId()));
@@ -188,6 +215,11 @@ public final class Node implements AutoCloseable {
         StartGate startGate = new StartGate(config.nodeId());
         Acceptor acceptor = register(new Acceptor(context, startGate));
         acceptor.startListening();
+        hook.runBeforeRecovery(
+                config,
+                snapshot.state().schemas().getLast().text(),
+                tls,
+                () -> bootstrap.isClusterWaiting(view.getLayout()));
 
         CheckpointStorage storage = register(new CheckpointStorage(
                 directory.getStateDirectory(), NodeRecovery.createStorageOptions(config, view.getLayout())));

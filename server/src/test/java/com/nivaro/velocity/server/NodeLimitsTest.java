@@ -3,6 +3,7 @@ package com.nivaro.velocity.server;
 import static com.nivaro.velocity.server.PrivateFields.readField;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.server.config.NodeEnvironment;
 import com.nivaro.velocity.raft.context.RaftOptions;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.network.DescriptorBudget;
@@ -30,7 +31,7 @@ final class NodeLimitsTest {
 
     @Test
     void boundsTheOpenFilesAndTheLogMemoryOfItsReplicas() throws IOException, ReflectiveOperationException {
-        RaftOptions expectedOptions = LogMemory.createRaftOptions(PARTITION_COUNT);
+        RaftOptions expectedOptions = LogMemory.createRaftOptions(NodeEnvironment.SYSTEM.heapBytes(), PARTITION_COUNT);
         assertThat(expectedOptions).isNotEqualTo(RaftOptions.DEFAULTS);
         try (InProcessCluster cluster = new InProcessCluster(directory, "")) {
             Path file = cluster.getConfigFile(1);
@@ -68,7 +69,7 @@ final class NodeLimitsTest {
 
     @Test
     void keepsTheOutboxesOfAnyNumberOfPartitionsWithinASixteenthOfTheHeap() {
-        assertThat(1024L * LogMemory.createEngineOptions(1024).outboxMemoryBytes())
+        assertThat(1024L * LogMemory.createEngineOptions(NodeEnvironment.SYSTEM.heapBytes(), 1024).outboxMemoryBytes())
                 .isLessThanOrEqualTo(Runtime.getRuntime().maxMemory() / 16);
     }
 }

@@ -51,6 +51,11 @@ public interface ShardHost {
     /** Returns whether {@code Shard#isCatchingUp} was recently true for any shard of this node. */
     boolean isNodeCatchingUp();
 
+    /** Returns whether this shard has started or caught up recently, and its iterations are not short yet. */
+    default boolean isSettling() {
+        return false;
+    }
+
     /** Returns the share of the last seconds in which this shard's thread was kept from running. */
     default int getStallPercent() {
         return 0;

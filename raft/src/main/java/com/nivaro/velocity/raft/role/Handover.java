@@ -103,7 +103,7 @@ public final class Handover {
                 continue;
             }
             if (follower.nodeId == membership.preferredOwnerId()
-                    && (isLeaving ? follower.canTakeOver() : canFailBack && takeFailbackAttempt(follower))) {
+                    && (isLeaving ? canReplaceOwner(follower) : canFailBack && takeFailbackAttempt(follower))) {
                 return follower;
             }
             if (follower.canTakeOver() && (best == null || isBetterTarget(follower, best))) {
@@ -125,6 +125,11 @@ public final class Handover {
         return context.isShuttingDown || isLeaving || isOutpaced || isOutranked ? best : null;
     }
 
+    /** A node that has just joined reports a penalty until its iterations are short. */
+    private boolean canReplaceOwner(FollowerProgress preferred) {
+        return preferred.canTakeOver() && preferred.getPenalty() <= context.penalty.getCurrentValue();
+    }
+
     private static boolean isBetterTarget(FollowerProgress follower, FollowerProgress other) {
         return follower.getPenalty() == other.getPenalty()
                 ? follower.getVerifiedMatchIndex() > other.getVerifiedMatchIndex()
@@ -139,9 +144,7 @@ public final class Handover {
             sampledIndex = context.log.getLastIndex();
             sampledNanos = activeNanos;
         }
-        if (!preferred.canTakeOver()
-                || preferred.getPenalty() > context.penalty.getCurrentValue()
-                || activeNanos - sampledNanos > timeoutNanos / 2) {
+        if (!canReplaceOwner(preferred) || activeNanos - sampledNanos > timeoutNanos / 2) {
             failbackOffsetNanos = UNKNOWN_OFFSET;
             healthySinceNanos = Math.min(activeNanos, healthySinceNanos + (1 + UNHEALTHY_TIME_WEIGHT) * elapsedNanos);
             return false;

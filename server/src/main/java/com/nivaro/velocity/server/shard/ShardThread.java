@@ -78,6 +78,7 @@ public final class ShardThread implements ShardHost {
     private final ShardObserver observer;
     private final PacedEventLoop loop;
     private final StallMeter stallMeter = new StallMeter();
+    private final SettlingMeter settlingMeter = new SettlingMeter(MonotonicClock.nanoTime());
     private final ShardLog log;
     private final ShardMailbox mailbox;
     private final ClientConnections clients;
@@ -94,6 +95,7 @@ public final class ShardThread implements ShardHost {
     private long nextHousekeepingNanos = MonotonicClock.nanoTime();
     private long nextCheckpointRequestNanos = nextHousekeepingNanos;
     private long iterationCount;
+    private long previousCpuNanos;
     private boolean isNodeCatchingUp;
     private volatile long currentUntilNanos = MonotonicClock.nanoTime();
     private volatile boolean isShardCatchingUp;
@@ -146,8 +148,8 @@ public final class ShardThread implements ShardHost {
                 shardIndex,
                 config.shardCount(),
                 new SecureRandom().nextLong(),
-                LogMemory.createRaftOptions(context.getLayout().getPartitionCount()),
-                LogMemory.createEngineOptions(context.getLayout().getPartitionCount()));
+                LogMemory.createRaftOptions(config.environment().heapBytes(), context.getLayout().getPartitionCount()),
+                LogMemory.createEngineOptions(config.environment().heapBytes(), context.getLayout().getPartitionCount()));
         shard = new Shard(shardConfig, this, partitions);
         shard.updateSchema(context.view().getSchema());
         shard.recordReachedEpoch(context.view().getState().serviceHistory().getReachedEpoch());
@@ -297,6 +299,11 @@ public final class ShardThread implements ShardHost {
     }
 
     @Override
+    public boolean isSettling() {
+        return settlingMeter.isSettling();
+    }
+
+    @Override
     public int getStallPercent() {
         return stallMeter.getStallPercent();
     }
@@ -431,7 +438,12 @@ public final class ShardThread implements ShardHost {
                 allShards.get(index).mailbox.sendFrames(shardBuffers[index]);
             }
         }
-        return stallMeter.recordIteration(MonotonicClock.nanoTime(), THREADS.getCurrentThreadCpuTime(), deadlineNanos);
+        long endNanos = MonotonicClock.nanoTime();
+        long cpuNanos = THREADS.getCurrentThreadCpuTime();
+        settlingMeter.recordIteration(endNanos, cpuNanos - previousCpuNanos);
+        if (cpuNanos - previousCpuNanos > 8_000_000) LOGGER.info("LONG {}", (cpuNanos - previousCpuNanos) / 1_000_000); // PROBE
+        previousCpuNanos = cpuNanos;
+        return stallMeter.recordIteration(endNanos, cpuNanos, deadlineNanos);
     }
 
     /** Needs no deadline of its own, because the shard wakes at least this often to exchange clock samples. */
@@ -442,6 +454,9 @@ public final class ShardThread implements ShardHost {
         replicaReports = runningShard.getReplicaReports();
         isShardCatchingUp = runningShard.isCatchingUp();
         isNodeCatchingUp = allShards.stream().anyMatch(ShardThread::isCatchingUp);
+        if (isShardCatchingUp) {
+            settlingMeter.restart(nowNanos);
+        }
         clients.maintainConnections(nowNanos);
         if (nowNanos >= nextCheckpointRequestNanos && log.getPinnedBytes() > resources.getPinnedLogLimitBytes()) {
             nextCheckpointRequestNanos = nowNanos + CHECKPOINT_REQUEST_INTERVAL_NANOS;

@@ -21,14 +21,14 @@ public final class LogMemory {
     private LogMemory() {}
 
     /** Gives each partition an equal share, because moves can bring a node a replica of every one. */
-    public static RaftOptions createRaftOptions(int partitionCount) {
-        long shareBytes = Runtime.getRuntime().maxMemory() / SERVICE_HEAP_DIVISOR / partitionCount;
+    public static RaftOptions createRaftOptions(long heapBytes, int partitionCount) {
+        long shareBytes = heapBytes / SERVICE_HEAP_DIVISOR / partitionCount;
         return RaftOptions.DEFAULTS.withSizeLimits(
                 RaftOptions.DEFAULTS.sizeLimits().fitToMemory(shareBytes));
     }
 
-    public static EngineOptions createEngineOptions(int partitionCount) {
-        long shareBytes = Runtime.getRuntime().maxMemory() / partitionCount;
+    public static EngineOptions createEngineOptions(long heapBytes, int partitionCount) {
+        long shareBytes = heapBytes / partitionCount;
         return EngineOptions.DEFAULTS
                 .withOutboxMemoryBytes(
                         (int) Math.min(EngineOptions.DEFAULTS.outboxMemoryBytes(), shareBytes / OUTBOX_HEAP_DIVISOR))
@@ -36,11 +36,11 @@ public final class LogMemory {
     }
 
     /** Returns one partition's share of the memory for the offsets of log entries. */
-    static long getOffsetBytes(int partitionCount) {
-        return Runtime.getRuntime().maxMemory() / OFFSET_HEAP_DIVISOR / partitionCount;
+    static long getOffsetBytes(long heapBytes, int partitionCount) {
+        return heapBytes / OFFSET_HEAP_DIVISOR / partitionCount;
     }
 
-    static long getRecoveryBytes() {
-        return Runtime.getRuntime().maxMemory() / RECOVERY_HEAP_DIVISOR;
+    static long getRecoveryBytes(long heapBytes) {
+        return heapBytes / RECOVERY_HEAP_DIVISOR;
     }
 }

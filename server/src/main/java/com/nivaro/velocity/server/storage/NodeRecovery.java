@@ -177,10 +177,10 @@ public final class NodeRecovery {
         return new WalOptions(
                 directory,
                 markerPath,
-                WalOptions.DEFAULT_SEGMENT_BYTES,
+                config.environment().logSegmentBytes(),
                 config.walSizeLimitBytes(),
-                LogMemory.getRecoveryBytes(),
-                LogMemory.getOffsetBytes(config.layout().getPartitionCount()));
+                LogMemory.getRecoveryBytes(config.environment().heapBytes()),
+                LogMemory.getOffsetBytes(config.environment().heapBytes(), config.layout().getPartitionCount()));
     }
 
     private static <T> void runInParallel(List<T> partitions, PartitionTask<T> task) throws IOException {

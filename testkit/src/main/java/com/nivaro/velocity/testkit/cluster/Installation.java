@@ -68,8 +68,9 @@ public record Installation(Path homeDirectory, String classPath, String nodeMain
     List<String> createNodeCommand(Path configFile, boolean hasOwnCpus, List<String> agentOptions) {
         List<String> jvmOptions = new ArrayList<>(List.of("@" + homeDirectory.resolve("config/node-jvm.options")));
         if (!hasOwnCpus) {
-            // Nodes that share a machine start faster, and leave it more memory, with a heap that grows on demand.
-            jvmOptions.addAll(List.of("-Xms512m", "-XX:-AlwaysPreTouch"));
+            // Nodes that share a machine start faster, and leave it more memory, with a heap that grows on demand and
+            // without a warm-up.
+            jvmOptions.addAll(List.of("-Xms512m", "-XX:-AlwaysPreTouch", "-Dvelocity.warmUpSeconds=0"));
         }
         Stream.of(System.getenv().getOrDefault("VELOCITY_NODE_JAVA_OPTIONS", "").split("\\s+"))
                 .filter(option -> !option.isEmpty())

@@ -1,0 +1,114 @@
+package com.nivaro.velocity.server.warmup;
+
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.MetadataCommand;
+import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.MonotonicClock;
+import java.io.IOException;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes a {@link TemporaryCluster} through what a real one meets rarely. The JIT compiles a branch that has never run as
+ * a trap, which sends the whole method back to the interpreter, so the faults come first, while it still profiles.
+ */
+final class FaultScript {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FaultScript.class);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+    /** Longer than the election timeout. */
+    private static final Duration LONG_PAUSE = Duration.ofMillis(300);
+
+    private static final Duration SHORT_PAUSE = Duration.ofMillis(80);
+    private static final Duration DOWNTIME = Duration.ofMillis(100);
+    private static final int REQUESTS_BETWEEN_FAULTS = 2000;
+    private static final Duration COMPILATION_SAMPLE_TIME = Duration.ofMillis(500);
+
+    /** The JIT counts as done when it is busy for less than this share of one CPU. */
+    private static final double MAX_COMPILATION_SHARE = 0.5;
+
+    private final TemporaryCluster cluster;
+    private final SyntheticTraffic traffic;
+    private final long deadlineNanos;
+
+    FaultScript(TemporaryCluster cluster, SyntheticTraffic traffic, long deadlineNanos) {
+        this.cluster = cluster;
+        this.traffic = traffic;
+        this.deadlineNanos = deadlineNanos;
+    }
+
+    /** Throws {@link TimeoutException} at the deadline. */
+    void runFaults() throws IOException, InterruptedException, TimeoutException {
+        waitUntilRecovered("the start");
+        cluster.getNode(1).pauseShards(LONG_PAUSE);
+        Thread.sleep(LONG_PAUSE);
+        waitUntilRecovered("a pause");
+        cluster.getClients().getLast().checkpoint();
+        cluster.abortNode(2);
+        Thread.sleep(DOWNTIME);
+        cluster.startNode(2);
+        waitUntilRecovered("a crash");
+        replaceFirstNode();
+        waitUntilRecovered("a replacement");
+        cluster.getClients().getLast().checkpoint();
+        cluster.stopNode(3);
+        cluster.deleteReplicas(3);
+        cluster.startNode(3);
+        waitUntilRecovered("a rebuild");
+    }
+
+    /** Repeats short pauses until the JIT has little left to compile. Throws {@link TimeoutException} at the deadline. */
+    void waitForCompilation() throws InterruptedException, TimeoutException {
+        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+        for (int round = 0; ; round++) {
+            long startMillis = compiler.getTotalCompilationTime();
+            cluster.getNode(2 + round % 3).pauseShards(SHORT_PAUSE);
+            Thread.sleep(COMPILATION_SAMPLE_TIME);
+            long busyMillis = compiler.getTotalCompilationTime() - startMillis;
+            LOGGER.info("the JIT has compiled for {} ms", busyMillis);
+            if (busyMillis < MAX_COMPILATION_SHARE * COMPILATION_SAMPLE_TIME.toMillis()) {
+                return;
+            }
+            requireRemainingTime();
+        }
+    }
+
+    private void replaceFirstNode() throws IOException, InterruptedException, TimeoutException {
+        VelocityClient client = cluster.getClients().getLast();
+        MetadataState planned = client.submitMetadataCommand(
+                new MetadataCommand.Rebalance(List.of(cluster.getAddress(TemporaryCluster.SPARE_NODE_ID)), List.of(1)),
+                false);
+        cluster.startNode(TemporaryCluster.SPARE_NODE_ID);
+        waitUntil(() -> {
+            MetadataState state = client.getMetadata();
+            return state.version() >= planned.version() && state.countRemainingMoves() == 0;
+        });
+        cluster.stopNode(1);
+    }
+
+    private void waitUntilRecovered(String fault) throws InterruptedException, TimeoutException {
+        waitUntil(cluster::isServing);
+        long answerCount = traffic.getAnswerCount() + REQUESTS_BETWEEN_FAULTS;
+        waitUntil(() -> traffic.getAnswerCount() >= answerCount);
+        LOGGER.info("the temporary cluster has recovered from {}", fault);
+    }
+
+    private void waitUntil(BooleanSupplier condition) throws InterruptedException, TimeoutException {
+        do {
+            requireRemainingTime();
+            Thread.sleep(POLL_INTERVAL);
+        } while (!condition.getAsBoolean());
+    }
+
+    private void requireRemainingTime() throws TimeoutException {
+        if (MonotonicClock.nanoTime() - deadlineNanos >= 0) {
+            throw new TimeoutException();
+        }
+    }
+}

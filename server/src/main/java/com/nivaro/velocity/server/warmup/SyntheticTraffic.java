@@ -1,0 +1,76 @@
+package com.nivaro.velocity.server.warmup;
+
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.processor.schema.Schema;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends requests for every stream from a thread of its own, at a rate that leaves most of the CPU time to the JIT. */
+final class SyntheticTraffic implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SyntheticTraffic.class);
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final int MAX_REQUESTS_PER_TICK = 40;
+
+    /** Some ticks send as much as a node gets at peak, so that the code for large entries runs too. */
+    private static final int BURST_TICK_INTERVAL = 100;
+
+    private static final int BURST_REQUEST_COUNT = 1000;
+    private static final int MAX_IN_FLIGHT = 4000;
+
+    private final List<VelocityClient> clients;
+    private final List<SyntheticRequests> streams;
+    private final Semaphore permits = new Semaphore(MAX_IN_FLIGHT);
+    private final LongAdder answerCount = new LongAdder();
+    private final LongAdder failureCount = new LongAdder();
+    private final Thread thread;
+    private volatile boolean isClosed;
+
+    SyntheticTraffic(Schema schema, List<VelocityClient> clients) {
+        this.clients = clients;
+        streams = schema.getStreams().stream().map(SyntheticRequests::new).toList();
+        thread = Thread.ofPlatform().name("warm-up-traffic").daemon().start(this::sendRequests);
+    }
+
+    long getAnswerCount() {
+        return answerCount.sum();
+    }
+
+    long getFailureCount() {
+        return failureCount.sum();
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        try {
+            thread.join();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void sendRequests() {
+        ThreadLocalRandom random = ThreadLocalRandom.current();
+        for (long tick = 1; !isClosed; tick++) {
+            int count = tick % BURST_TICK_INTERVAL == 0 ? BURST_REQUEST_COUNT : random.nextInt(MAX_REQUESTS_PER_TICK);
+            for (int index = 0; index < count && permits.tryAcquire(); index++) {
+                streams.get(random.nextInt(streams.size()))
+                        .sendRequest(clients.get(random.nextInt(clients.size())))
+                        .whenComplete((_, failure) -> {
+                            permits.release();
+                            (failure == null ? answerCount : failureCount).increment();
+                            if (failure != null && failureCount.sum() % 100 == 1) {
+                                LOGGER.info("a synthetic request has failed: {}", failure.getMessage());
+                            }
+                        });
+            }
+            LockSupport.parkNanos(TICK_NANOS);
+        }
+    }
+}
