@@ -24,6 +24,7 @@ tests:
       - {series: 'velocity_clock_skew_seconds{instance="n1"}', values: 0.01x40 -0.6x70}
       - {series: 'velocity_memory_used_bytes{instance="n1"}', values: 50x40 90x70}
       - {series: 'velocity_memory_budget_bytes{instance="n1"}', values: 100x40 100x70}
+      - {series: 'velocity_memory_exhaustion_seconds{instance="n1"}', values: 900000x40 3600x70}
       - {series: 'velocity_disk_exhaustion_seconds{instance="n1"}', values: 900000x40 3600x70}
       - {series: 'velocity_disk_free_bytes{instance="n1"}', values: 100x40 20x70}
       - {series: 'velocity_disk_reserve_bytes{instance="n1"}', values: 10x40 10x70}
@@ -63,6 +64,7 @@ tests:
           - {labels: '{alertname="VelocityFrequentElections"}', value: 1}
           - {labels: '{alertname="VelocityClockSkew"}', value: 1}
           - {labels: '{alertname="VelocityMemoryNearBudget"}', value: 1}
+          - {labels: '{alertname="VelocityMemoryFillingUp"}', value: 1}
           - {labels: '{alertname="VelocityDiskFillingUp"}', value: 1}
           - {labels: '{alertname="VelocityDiskAlmostFull"}', value: 1}
           - {labels: '{alertname="VelocityCheckpointsStalled"}', value: 1}

@@ -85,6 +85,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} uses more than 85% of memory_budget."
+      - alert: VelocityMemoryFillingUp
+        expr: velocity_memory_exhaustion_seconds < 24 * 3600
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} will reach its memory_budget within a day."
       - alert: VelocityDiskFillingUp
         expr: velocity_disk_exhaustion_seconds < 24 * 3600
         for: 30m

@@ -247,9 +247,10 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
         return writes.getLookupWaitNanos(nowNanos);
     }
 
+    /** An owner refuses writes instead, once it has applied the entries of earlier epochs. */
     @Override
     public boolean isApplyBlocked() {
-        return replicaState.getCheckpointer().blocksApply();
+        return writes.findCommandLog() == null && replicaState.getCheckpointer().blocksApply();
     }
 
     @Override

@@ -584,7 +584,7 @@ public final class RaftReplica {
                 && !context.checkpoints.isFetching()
                 && !repair.holdsGrant()
                 && !context.host.isStateMissing()
-                && (isOwner() || !context.host.isApplyBlocked())
+                && !context.host.isApplyBlocked()
                 && unappliedEntries.tryLoadNext()) {
             if (remainingBytes <= 0) {
                 context.requestPoll();

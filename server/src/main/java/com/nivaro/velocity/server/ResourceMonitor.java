@@ -51,6 +51,7 @@ final class ResourceMonitor implements NodeResources {
     private final long maxRepairReserveBytes;
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private volatile @Nullable String shortage;
+    private volatile boolean hasReserveForDecisions;
     private volatile boolean isReserveExhausted;
     /** A repair needs room for a copy of the largest partition. */
     private volatile long repairReserveBytes;
@@ -74,6 +75,11 @@ final class ResourceMonitor implements NodeResources {
     @Override
     public @Nullable String getShortage() {
         return shortage;
+    }
+
+    @Override
+    public boolean hasReserveForDecisions() {
+        return hasReserveForDecisions;
     }
 
     @Override
@@ -117,12 +123,13 @@ final class ResourceMonitor implements NodeResources {
         }
         long diskReserveBytes = getDiskReserveBytes();
         long excessMemoryBytes = NativeMemory.getAllocatedBytes() - config.memoryBudgetBytes();
-        isReserveExhausted = freeDiskBytes < diskReserveBytes - baseReserveBytes / 2
-                || excessMemoryBytes
-                        > Math.max(MIN_MEMORY_RESERVE_BYTES, config.memoryBudgetBytes() / MEMORY_RESERVE_DIVISOR);
+        long memoryReserveBytes = Math.max(MIN_MEMORY_RESERVE_BYTES, config.memoryBudgetBytes() / MEMORY_RESERVE_DIVISOR);
+        isReserveExhausted = freeDiskBytes < diskReserveBytes - baseReserveBytes / 2 || excessMemoryBytes > memoryReserveBytes;
         // Checkpoints have yet to write the recent changes, which are both in memory and in the log.
         requiredDiskBytes = diskReserveBytes + Math.min(NativeMemory.getAllocatedBytes(), log.getDiskBytes());
         isShortOfDisk = freeDiskBytes < requiredDiskBytes;
+        // The other half is for deltas, without which secondary keys cannot be read.
+        hasReserveForDecisions = !isShortOfDisk && excessMemoryBytes <= memoryReserveBytes / 2;
         String current = null;
         if (isShortOfDisk) {
             current = "node %s has less than %s MiB of free disk".formatted(config.nodeId(), requiredDiskBytes >> 20);

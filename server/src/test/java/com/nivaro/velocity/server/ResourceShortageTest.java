@@ -3,6 +3,9 @@ package com.nivaro.velocity.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.Stream;
+import java.util.Objects;
+import com.nivaro.velocity.client.DecisionRequest;
 import com.nivaro.velocity.client.AppendOptions;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.VelocityClient;
@@ -49,6 +52,38 @@ final class ResourceShortageTest {
                                 .aggregates()
                                 .getLong("count_5m"))
                         .isEqualTo(2);
+            }
+        }
+    }
+
+    @Test
+    void takesDecisionsWithinHalfOfTheReserve(@TempDir Path directory) throws IOException {
+        long budgetMebibytes = (NativeMemory.getAllocatedBytes() >> 20) + 4096;
+        try (InProcessCluster cluster =
+                new InProcessCluster(directory, "memory_budget: %sMiB".formatted(budgetMebibytes))) {
+            cluster.startAllNodes();
+            try (VelocityClient client = cluster.connectClient()) {
+                client.append(STREAM, createEvent("first"));
+                long reserveBytes = (budgetMebibytes << 20) / 8;
+                MemorySegment ballast = NativeMemory.allocate(
+                        (budgetMebibytes << 20) - NativeMemory.getAllocatedBytes() + reserveBytes / 4);
+                MemorySegment furtherBallast = null;
+                try {
+                    InProcessCluster.waitUntil(
+                            "every owner reports the shortage", () -> isEveryOwnerOverBudget(client));
+                    DecisionRequest refund = DecisionRequest.of("refund", "refund-1", "card")
+                            .withEventId("first")
+                            .with("amount", 1);
+                    assertThat(client.decide(STREAM, refund).approved()).isTrue();
+
+                    furtherBallast = NativeMemory.allocate(reserveBytes / 2);
+                    InProcessCluster.waitUntil("decisions are refused", () -> client.decideAsync(
+                                    STREAM, refund.withTimeout(Duration.ofSeconds(1)))
+                            .handle((_, failure) -> String.valueOf(failure).contains("exceeds memory_budget"))
+                            .join());
+                } finally {
+                    Stream.of(ballast, furtherBallast).filter(Objects::nonNull).forEach(NativeMemory::free);
+                }
             }
         }
     }

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.cli.admin;
 
+import com.nivaro.velocity.client.admin.NodeConditions;
 import com.nivaro.velocity.cli.common.ClientCommand;
 import com.nivaro.velocity.cli.common.TextTable;
 import com.nivaro.velocity.client.ClusterStatus;
@@ -28,6 +29,10 @@ public final class StatusCommand extends ClientCommand {
             heading += "schema version %s is pending; `velocity schema show` lists what it waits for%n"
                     .formatted(status.getPendingSchemaVersion());
         }
+        heading += status.nodes().stream()
+                .flatMap(node -> new NodeConditions(node.id(), node.counters()).listForecasts().stream())
+                .map(forecast -> forecast + "\n")
+                .collect(Collectors.joining());
         return new Output(
                 ResultJson.toJson(status),
                 String.join(

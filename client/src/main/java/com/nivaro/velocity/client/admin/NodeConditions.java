@@ -15,6 +15,12 @@ public record NodeConditions(int nodeId, Map<String, Long> counters) {
     public static final String IS_SHORT_OF_DISK = "is_short_of_disk";
     public static final String IS_SHORT_OF_MEMORY = "is_short_of_memory";
 
+    /** The time until the free space reaches the reserve, at the last hour's rate. Absent if that is over a week. */
+    public static final String DISK_EXHAUSTION_SECONDS = "disk_exhaustion_seconds";
+
+    /** As {@link #DISK_EXHAUSTION_SECONDS}, until the node reaches its {@code memory_budget}. */
+    public static final String MEMORY_EXHAUSTION_SECONDS = "memory_exhaustion_seconds";
+
     /** The node's wall clock minus cluster time. Absent while that is unknown. */
     public static final String CLOCK_OFFSET_MILLIS = "clock_offset_ms";
 
@@ -63,6 +69,14 @@ public record NodeConditions(int nodeId, Map<String, Long> counters) {
                                 .formatted(nodeId, replicaCount));
     }
 
+    /** Returns when the node will refuse writes for a shortage. That is no problem yet, so it stops no planned restart. */
+    public List<String> listForecasts() {
+        List<String> forecasts = new ArrayList<>();
+        addForecast(forecasts, DISK_EXHAUSTION_SECONDS, "its disk reserve");
+        addForecast(forecasts, MEMORY_EXHAUSTION_SECONDS, "its memory_budget");
+        return forecasts;
+    }
+
     /** Returns why this node and {@code peer} cannot serve together, apart from their own problems. */
     public List<String> listPairProblems(NodeConditions peer) {
         List<String> problems = new ArrayList<>(listLinkProblems(peer));
@@ -73,6 +87,14 @@ public record NodeConditions(int nodeId, Map<String, Long> counters) {
                     .formatted(Math.min(nodeId, peer.nodeId), Math.max(nodeId, peer.nodeId), differenceMillis));
         }
         return problems;
+    }
+
+    private void addForecast(List<String> forecasts, String counterName, String limit) {
+        long minutes = getCounter(counterName) / 60;
+        if (getCounter(counterName) > 0) {
+            forecasts.add("node %s will reach %s in about %s, at the last hour's rate"
+                    .formatted(nodeId, limit, minutes < 120 ? minutes + " min" : minutes / 60 + " h"));
+        }
     }
 
     private List<String> listLinkProblems(NodeConditions peer) {

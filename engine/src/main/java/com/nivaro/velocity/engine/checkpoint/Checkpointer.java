@@ -73,7 +73,7 @@ public final class Checkpointer {
         return state.getUncheckpointedBytes() > Math.max(MIN_BACKLOG_LIMIT_BYTES, limitBytes);
     }
 
-    /** Returns whether a follower must stop applying until the running checkpoint is durable, which frees its memory. */
+    /** Returns whether the replica must stop applying until the running checkpoint is durable, which frees its memory. */
     public boolean blocksApply() {
         ShardHost host = context.host();
         if (running && host.isReserveExhausted()) {

@@ -65,6 +65,11 @@ public interface ShardHost {
     @Nullable
     String getResourceShortage();
 
+    /** Returns whether a shortage still leaves room for decisions, which add no key to a window. */
+    default boolean hasReserveForDecisions() {
+        return false;
+    }
+
     /** Returns whether a shortage leaves no room for deltas either, without which secondary keys cannot be read. */
     default boolean isReserveExhausted() {
         return getResourceShortage() != null;

@@ -54,7 +54,7 @@ public final class WriteAdmission {
             deferredWrites.refuseExpiredWrites(request.startNanos());
         }
         int pendingWeight = getPendingWeight();
-        String overload = queue.hasRoom(request.session(), pendingWeight) ? findStateOverload() : TOO_MANY_WRITES;
+        String overload = queue.hasRoom(request.session(), pendingWeight) ? findStateOverload(type) : TOO_MANY_WRITES;
         if (overload != null) {
             request.refuse(ErrorCode.OVERLOADED, overload);
             return;
@@ -83,7 +83,7 @@ public final class WriteAdmission {
     public @Nullable String findWriteOverload() {
         return getPendingWeight() >= context.config().options().maxPendingRequests()
                 ? TOO_MANY_WRITES
-                : findStateOverload();
+                : findStateOverload(FrameType.APPEND);
     }
 
     /** Returns why the owner refuses deltas too, or null if it does not. */
@@ -103,9 +103,10 @@ public final class WriteAdmission {
         return context.host().isReserveExhausted() ? context.host().getResourceShortage() : null;
     }
 
-    private @Nullable String findStateOverload() {
+    private @Nullable String findStateOverload(FrameType type) {
         String overload = findLogOverload();
-        return overload != null ? overload : context.host().getResourceShortage();
+        boolean mayUseReserve = (type.isDecision() || type == FrameType.BIND) && context.host().hasReserveForDecisions();
+        return overload != null || mayUseReserve ? overload : context.host().getResourceShortage();
     }
 
     private int getPendingWeight() {

@@ -60,6 +60,33 @@ class SlowCheckpointTest {
         assertThat(state.getOffset()).isEqualTo(group.receiver.states.getFirst().getOffset());
     }
 
+    @Test
+    void staysStoppedAsTheNewOwnerAndHandsOver() {
+        BenchmarkShard follower = group.shards.getLast();
+        PartitionState state = follower.states.getFirst();
+        follower.areCheckpointsStalled = true;
+        appendLargeEvents(0, 5000);
+        follower.resourceShortage = "node 3 exceeds memory_budget";
+        follower.isReserveExhausted = true;
+        long previousBytes = state.getUncheckpointedBytes();
+        appendLargeEvents(5000, 5100);
+
+        group.receiver.shard.beginShutdown();
+        group.shards.get(1).resourceShortage = "node 2 exceeds memory_budget";
+        group.shards.get(1).isReserveExhausted = true;
+        for (int tick = 0; tick < 10_000 && !follower.shard.ownsPartitions(); tick++) {
+            group.runTicks(1);
+        }
+        assertThat(follower.shard.ownsPartitions()).isTrue();
+        group.runTicks(100);
+        assertThat(state.getUncheckpointedBytes()).isEqualTo(previousBytes);
+
+        group.shards.get(1).resourceShortage = null;
+        group.shards.get(1).isReserveExhausted = false;
+        group.runTicks(5000);
+        assertThat(group.shards.get(1).shard.ownsPartitions()).isTrue();
+    }
+
     private void appendLargeEvents() {
         appendLargeEvents(0, 30_000);
     }

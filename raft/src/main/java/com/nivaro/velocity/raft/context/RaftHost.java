@@ -99,7 +99,7 @@ public interface RaftHost {
         return false;
     }
 
-    /** Returns whether applying more would exhaust the memory. A follower then pauses, and the owner continues. */
+    /** Returns whether applying more would exhaust the memory. It must be false once this replica has proposed an entry in its epoch. */
     default boolean isApplyBlocked() {
         return false;
     }

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.metrics;
 
+import com.nivaro.velocity.client.admin.NodeConditions;
 import com.nivaro.velocity.client.admin.MoveProblems;
 import com.nivaro.velocity.client.admin.SchemaProblems;
 import com.nivaro.velocity.engine.ShardGauges;
@@ -31,16 +32,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 
-/** Reads a node's state when it is scraped, and keeps the history behind its recent rates and its disk forecast. */
+/** Reads a node's state when it is scraped, and keeps the history behind its recent rates and its forecasts. */
 public final class NodeMetrics {
     /** A scrape leaves out the replicas of a shard that has not answered by then. */
     private static final long SHARD_TIMEOUT_MILLIS = 1_000;
+
+    /** The status omits a later forecast, because an hour's trend says little about it. */
+    private static final long MAX_FORECAST_SECONDS = TimeUnit.DAYS.toSeconds(7);
 
     private final NetworkContext context;
     private final NodeResources resources;
     private final List<ShardThread> shards;
     private final List<RecentTraffic> recentTraffic;
-    private final DiskForecast diskForecast = new DiskForecast();
+    private final ExhaustionForecast diskForecast = new ExhaustionForecast();
+    private final ExhaustionForecast memoryForecast = new ExhaustionForecast();
+    private volatile double diskExhaustionSeconds = Double.POSITIVE_INFINITY;
+    private volatile double memoryExhaustionSeconds = Double.POSITIVE_INFINITY;
 
     public NodeMetrics(
             NetworkContext context, NodeResources resources, List<ShardThread> shards, ShardMetrics shardMetrics) {
@@ -77,7 +84,20 @@ public final class NodeMetrics {
     public void updateHistory() {
         long nowNanos = MonotonicClock.nanoTime();
         recentTraffic.forEach(traffic -> traffic.addSample(nowNanos));
-        diskForecast.addSample(nowNanos, readCounters().applyAsLong("free_disk_bytes"));
+        Map<String, Long> counters = new HashMap<>();
+        resources.addCounters(counters);
+        ToLongFunction<String> counter = name -> counters.getOrDefault(name, 0L);
+        long freeDiskBytes = counter.applyAsLong("free_disk_bytes");
+        diskForecast.addSample(nowNanos, freeDiskBytes);
+        diskExhaustionSeconds =
+                diskForecast.estimateSecondsUntilUsed(freeDiskBytes - counter.applyAsLong("disk_reserve_bytes"));
+        // Filters and dictionaries are released before a write is refused.
+        long freeMemoryBytes = counter.applyAsLong("memory_budget_bytes")
+                - counter.applyAsLong("native_memory_bytes")
+                + counter.applyAsLong("filter_bytes")
+                + counter.applyAsLong("dictionary_memory_bytes");
+        memoryForecast.addSample(nowNanos, freeMemoryBytes);
+        memoryExhaustionSeconds = memoryForecast.estimateSecondsUntilUsed(freeMemoryBytes);
     }
 
     public void addCounters(Map<String, Long> counters) {
@@ -88,8 +108,16 @@ public final class NodeMetrics {
         counters.put(FeatureLevels.ACTIVE_LEVEL_COUNTER, (long) getActiveLevel());
         counters.put(SchemaProblems.DEFECT_COUNT, countSchemaDefects());
         recentTraffic.forEach(traffic -> counters.putAll(traffic.getCounters()));
+        addForecast(counters, NodeConditions.DISK_EXHAUSTION_SECONDS, diskExhaustionSeconds);
+        addForecast(counters, NodeConditions.MEMORY_EXHAUSTION_SECONDS, memoryExhaustionSeconds);
         addBackupCounters(counters);
         context.callerClocks().addCounters(counters, MonotonicClock.nanoTime());
+    }
+
+    private static void addForecast(Map<String, Long> counters, String name, double seconds) {
+        if (seconds <= MAX_FORECAST_SECONDS) {
+            counters.put(name, (long) seconds);
+        }
     }
 
     private MetricSnapshots collectMetrics() {
@@ -220,7 +248,11 @@ public final class NodeMetrics {
         builder.addGauge(
                 "velocity_disk_exhaustion_seconds",
                 "Time until the free space reaches the reserve, at the last hour's rate.",
-                diskForecast.estimateSecondsUntilUsed(freeBytes - reserveBytes));
+                diskExhaustionSeconds);
+        builder.addGauge(
+                "velocity_memory_exhaustion_seconds",
+                "Time until the memory that cannot be released reaches memory_budget, at the last hour's rate.",
+                memoryExhaustionSeconds);
         builder.addGauge(
                 "velocity_damaged_replicas",
                 "Replicas in which the scrub has found damage.",

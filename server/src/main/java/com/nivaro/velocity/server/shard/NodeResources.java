@@ -9,6 +9,9 @@ public interface NodeResources {
     @Nullable
     String getShortage();
 
+    /** Returns whether the disk has room, and the memory is within the part of the reserve that is for decisions. */
+    boolean hasReserveForDecisions();
+
     /** Returns whether a shortage has used up the part of the reserve that is for deltas. */
     boolean isReserveExhausted();
 

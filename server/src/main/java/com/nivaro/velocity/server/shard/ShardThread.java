@@ -314,6 +314,11 @@ public final class ShardThread implements ShardHost {
     }
 
     @Override
+    public boolean hasReserveForDecisions() {
+        return resources.hasReserveForDecisions();
+    }
+
+    @Override
     public boolean isReserveExhausted() {
         return resources.isReserveExhausted();
     }

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 
-/** The recent rates and percentiles, and the disk forecast. */
+/** The recent rates and percentiles, and the forecasts of disk and memory. */
 class EstimatesTest {
     private static final long SECOND_NANOS = 1_000_000_000;
 
@@ -43,7 +43,7 @@ class EstimatesTest {
     }
 
     private static double estimateSeconds(int historySeconds, LongUnaryOperator freeBytesBySecond) {
-        DiskForecast forecast = new DiskForecast();
+        ExhaustionForecast forecast = new ExhaustionForecast();
         for (long second = 0; second < historySeconds; second++) {
             forecast.addSample(second * SECOND_NANOS, freeBytesBySecond.applyAsLong(second));
         }

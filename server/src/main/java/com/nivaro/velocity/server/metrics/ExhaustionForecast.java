@@ -5,8 +5,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 
-/** Extrapolates the decline of free disk space, by least squares over the last hour. Thread-safe. */
-final class DiskForecast {
+/** Extrapolates the decline of free disk space or memory, by least squares over the last hour. Thread-safe. */
+final class ExhaustionForecast {
     private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long MAX_SAMPLE_COUNT = Duration.ofHours(1).toNanos() / SAMPLE_INTERVAL_NANOS;
 
