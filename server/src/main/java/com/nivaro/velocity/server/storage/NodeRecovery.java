@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.storage;
 
+import com.nivaro.velocity.processor.memory.NativeMemory;
 import com.nivaro.velocity.engine.host.RestoredCheckpoint;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
@@ -33,6 +34,9 @@ public final class NodeRecovery {
 
     private static final int DICTIONARY_BUDGET_DIVISOR = 5;
 
+    /** Dictionaries are released once less than this fraction of {@code memory_budget} is free, so after the filters. */
+    private static final int DICTIONARY_HEADROOM_DIVISOR = 16;
+
     /** Partitions that share the CPUs finish together, and one decodes while another waits for the disk. */
     private static final int THREADS_PER_CPU = 4;
 
@@ -52,9 +56,11 @@ public final class NodeRecovery {
                 Math.ceilDiv(
                         layout.getPartitionCount() * ClusterLayout.ZONE_COUNT,
                         layout.getNodes().size()));
+        long releaseBytes = config.memoryBudgetBytes() - config.memoryBudgetBytes() / DICTIONARY_HEADROOM_DIVISOR;
         return CheckpointOptions.createPaced(
                 layout.getPartitionCount(),
-                Math.ceilDiv(config.memoryBudgetBytes(), DICTIONARY_BUDGET_DIVISOR * replicaCount));
+                Math.ceilDiv(config.memoryBudgetBytes(), DICTIONARY_BUDGET_DIVISOR * replicaCount),
+                () -> NativeMemory.getAllocatedBytes() > releaseBytes);
     }
 
     /** Opens the stores of {@code partitions} without their states, and deletes those of replicas that have moved away. */

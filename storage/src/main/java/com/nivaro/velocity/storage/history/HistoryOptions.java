@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.history;
 
+import java.util.function.BooleanSupplier;
 import com.nivaro.velocity.storage.history.index.RunIndex;
 import com.nivaro.velocity.storage.history.segment.SegmentOptions;
 
@@ -16,5 +17,10 @@ public record HistoryOptions(SegmentOptions segments, long mergeStepEntryCount, 
                         Math.min(dictionaryBytes, SegmentOptions.DEFAULT.maxDictionaryBytes())),
                 RunIndex.DEFAULT_STEP_ENTRY_COUNT,
                 100_000);
+    }
+
+    /** See {@link SegmentOptions#isMemoryShort}. */
+    public HistoryOptions withMemoryShortage(BooleanSupplier isShort) {
+        return new HistoryOptions(segments.withMemoryShortage(isShort), mergeStepEntryCount, minStateRecordLimit);
     }
 }

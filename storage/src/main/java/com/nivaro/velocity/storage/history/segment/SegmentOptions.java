@@ -1,5 +1,7 @@
 package com.nivaro.velocity.storage.history.segment;
 
+import java.util.function.BooleanSupplier;
+
 /**
  * The bounds of one partition's {@link SegmentStore}.
  *
@@ -7,8 +9,9 @@ package com.nivaro.velocity.storage.history.segment;
  * @param maxDictionaryBytes the memory of the dictionaries that are written, about 40 bytes for each card. Above it, new
  *     texts are stored inline, and the next segment starts a new dictionary.
  * @param maxOpenFiles the number of files that stay open for lookups
+ * @param isMemoryShort while it is true, the next change releases the dictionaries, and texts are stored inline
  */
-public record SegmentOptions(int maxSegmentPages, long maxDictionaryBytes, int maxOpenFiles) {
+public record SegmentOptions(int maxSegmentPages, long maxDictionaryBytes, int maxOpenFiles, BooleanSupplier isMemoryShort) {
     /** Leaves addresses for the rows that are buffered when a segment becomes full. */
     private static final int MAX_SEGMENT_PAGES = (1 << BlockAddress.PAGE_BITS) - 4096;
 
@@ -23,7 +26,15 @@ public record SegmentOptions(int maxSegmentPages, long maxDictionaryBytes, int m
         }
     }
 
+    public SegmentOptions(int maxSegmentPages, long maxDictionaryBytes, int maxOpenFiles) {
+        this(maxSegmentPages, maxDictionaryBytes, maxOpenFiles, () -> false);
+    }
+
+    public SegmentOptions withMemoryShortage(BooleanSupplier isShort) {
+        return new SegmentOptions(maxSegmentPages, maxDictionaryBytes, maxOpenFiles, isShort);
+    }
+
     public SegmentOptions withMaxDictionaryBytes(long newMaxBytes) {
-        return new SegmentOptions(maxSegmentPages, newMaxBytes, maxOpenFiles);
+        return new SegmentOptions(maxSegmentPages, newMaxBytes, maxOpenFiles, isMemoryShort);
     }
 }

@@ -162,6 +162,10 @@ final class StateDraft implements Closeable {
 
     /** Syncs every file that has changed. */
     SegmentState finishFiles() throws IOException {
+        if (context.options().isMemoryShort().getAsBoolean()) {
+            evictDictionaries();
+            context.dictionaries().evictExpiringTexts();
+        }
         for (long id : List.copyOf(writersBySegment.keySet())) {
             finishSegment(Objects.requireNonNull(segments.get(id)), false);
         }
@@ -226,14 +230,18 @@ final class StateDraft implements Closeable {
                 retireDictionary(state.getId());
             }
         }
+        evictDictionaries();
+        putDictionary(DictionaryState.createEmpty(
+                streamId, nextFileId, context.saltSource().nextLong()));
+        return nextFileId++;
+    }
+
+    private void evictDictionaries() throws IOException {
         for (long id = context.dictionaries().findIdToEvict();
                 id >= 0;
                 id = context.dictionaries().findIdToEvict()) {
             retireDictionary(id);
         }
-        putDictionary(DictionaryState.createEmpty(
-                streamId, nextFileId, context.saltSource().nextLong()));
-        return nextFileId++;
     }
 
     private DictionaryState saveHeadsIfDue(DictionaryState state, Dictionary dictionary) throws IOException {

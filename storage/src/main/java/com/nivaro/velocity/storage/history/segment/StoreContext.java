@@ -35,7 +35,7 @@ record StoreContext(
                 saltSource,
                 blocks,
                 files,
-                new ResidentDictionaries(files, options.maxDictionaryBytes()));
+                new ResidentDictionaries(files, options.maxDictionaryBytes(), options.isMemoryShort()));
     }
 
     /** Returns the texts of {@code segment} for a few rows. */

@@ -216,6 +216,28 @@ class SegmentStoreTest {
     }
 
     @Test
+    void releasesItsDictionaryWhileMemoryIsShort() throws IOException {
+        AtomicBoolean isMemoryShort = new AtomicBoolean();
+        fixture.close();
+        fixture = new SegmentFixture(directory, SegmentOptions.DEFAULT.withMemoryShortage(isMemoryShort::get));
+        fixture.appendRecords(events.createEvents(60_000, 0, 60_000, 1));
+        assertThat(fixture.store.getDictionaryBytes()).isGreaterThan(2 << 20);
+
+        isMemoryShort.set(true);
+        fixture.appendRecords(List.of());
+        assertThat(fixture.store.getDictionaryBytes()).isZero();
+        for (int batch = 1; batch <= 3; batch++) {
+            fixture.appendRecords(events.createEvents(30_000, batch * 100_000, 30_000, 1));
+        }
+
+        assertThat(fixture.store.getDictionaryBytes()).isLessThan(1 << 20);
+        assertThat(fixture.store.getState().dictionaries()).hasSize(2);
+        fixture.assertValues(1000);
+        fixture.reopenStore();
+        fixture.assertValues(1000);
+    }
+
+    @Test
     void keepsTheTextsOfAScanForLookupsAndForTheNextAppend() throws IOException {
         fixture.appendRecords(events.createEvents(20_000, 0, 20_000, 1));
         fixture.reopenStore();

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.history.segment.dictionary;
 
+import java.util.function.BooleanSupplier;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
@@ -39,13 +40,15 @@ public final class ResidentDictionaries implements AutoCloseable {
 
     private final DictionaryFiles files;
     private final long maxBytes;
+    private final BooleanSupplier isMemoryShort;
     private final Map<Long, Dictionary> dictionariesById = new ConcurrentHashMap<>();
     private final ConcurrentNavigableMap<Long, EntryArena> expiringTextsById = new ConcurrentSkipListMap<>();
     private final AtomicReference<@Nullable ScannedTexts> scanned = new AtomicReference<>();
     private volatile boolean hasRecentScan;
     private volatile boolean isClosed;
 
-    public ResidentDictionaries(DictionaryFiles files, long maxBytes) {
+    public ResidentDictionaries(DictionaryFiles files, long maxBytes, BooleanSupplier isMemoryShort) {
+        this.isMemoryShort = isMemoryShort;
         this.files = files;
         this.maxBytes = maxBytes;
     }
@@ -83,12 +86,12 @@ public final class ResidentDictionaries implements AutoCloseable {
     }
 
     public boolean exceedsBound() {
-        return getWrittenBytes() > maxBytes;
+        return getWrittenBytes() > getCurrentMaxBytes();
     }
 
     /** Returns the id of a dictionary to retire so that a new one has half of the memory, or -1. */
     public long findIdToEvict() {
-        if (getWrittenBytes() <= maxBytes / 2) {
+        if (getWrittenBytes() <= getCurrentMaxBytes() / 2) {
             return -1;
         }
         return dictionariesById.entrySet().stream()
@@ -123,7 +126,7 @@ public final class ResidentDictionaries implements AutoCloseable {
 
     /** Releases the texts of expiring dictionaries, oldest first, while the written ones need their memory. */
     public void evictExpiringTexts() {
-        while (!expiringTextsById.isEmpty() && getWrittenBytes() + getExpiringBytes() > maxBytes) {
+        while (!expiringTextsById.isEmpty() && getWrittenBytes() + getExpiringBytes() > getCurrentMaxBytes()) {
             releaseExpiringTexts(expiringTextsById.firstKey());
         }
     }
@@ -183,6 +186,10 @@ public final class ResidentDictionaries implements AutoCloseable {
         isClosed = true;
         retainDictionaries(_ -> false);
         releaseScannedTexts();
+    }
+
+    private long getCurrentMaxBytes() {
+        return isMemoryShort.getAsBoolean() ? 0 : maxBytes;
     }
 
     private long getWrittenBytes() {
