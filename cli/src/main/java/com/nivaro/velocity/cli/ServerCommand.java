@@ -1,10 +1,10 @@
 package com.nivaro.velocity.cli;
 
-import com.nivaro.velocity.server.warmup.WarmUp;
 import com.nivaro.velocity.server.Node;
 import com.nivaro.velocity.server.StoredLevels;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.threads.HeapLimits;
+import com.nivaro.velocity.server.warmup.WarmUp;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

@@ -41,14 +41,19 @@ final class RequestDispatcher {
         long requestId = header.getRequestId();
         int partition = header.getPartition();
         long arrivalNanos = inputClock.readNanos();
-        long delayNanos = type.isForwardable()
-                ? Math.max(inputClock.getMaxDelayNanos(), session.getMaxDelayNanos(arrivalNanos))
-                : 0;
+        long socketDelayNanos = session.getMaxDelayNanos(arrivalNanos);
+        long delayNanos = type.isForwardable() ? Math.max(inputClock.getMaxDelayNanos(), socketDelayNanos) : 0;
         long deadlineNanos = arrivalNanos - delayNanos + header.getTimeoutNanos();
         RequestMeter.Sample sample = meters.countRequest(type, arrivalNanos);
         Request request = new Request(session, requestId, arrivalNanos - delayNanos, deadlineNanos, sample);
         if (deadlineNanos < arrivalNanos) {
             request.refuse(PauseDetector.createRefusal());
+            return;
+        }
+        if (socketDelayNanos > 0
+                && (type.isForwardable() || type.getKind() == FrameType.Kind.READ)
+                && context.host().shouldShedRequest(socketDelayNanos, header.getTimeoutNanos(), arrivalNanos)) {
+            request.refuse(ErrorCode.OVERLOADED, "the shard is short of CPU, and the request has waited too long");
             return;
         }
         try {

@@ -1,6 +1,5 @@
 package com.nivaro.velocity.server;
 
-import java.util.function.BooleanSupplier;
 import com.nivaro.velocity.client.RequestRouter;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.client.admin.NodeConditions;
@@ -66,6 +65,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;

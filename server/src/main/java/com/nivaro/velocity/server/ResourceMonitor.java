@@ -123,8 +123,10 @@ final class ResourceMonitor implements NodeResources {
         }
         long diskReserveBytes = getDiskReserveBytes();
         long excessMemoryBytes = NativeMemory.getAllocatedBytes() - config.memoryBudgetBytes();
-        long memoryReserveBytes = Math.max(MIN_MEMORY_RESERVE_BYTES, config.memoryBudgetBytes() / MEMORY_RESERVE_DIVISOR);
-        isReserveExhausted = freeDiskBytes < diskReserveBytes - baseReserveBytes / 2 || excessMemoryBytes > memoryReserveBytes;
+        long memoryReserveBytes =
+                Math.max(MIN_MEMORY_RESERVE_BYTES, config.memoryBudgetBytes() / MEMORY_RESERVE_DIVISOR);
+        isReserveExhausted =
+                freeDiskBytes < diskReserveBytes - baseReserveBytes / 2 || excessMemoryBytes > memoryReserveBytes;
         // Checkpoints have yet to write the recent changes, which are both in memory and in the log.
         requiredDiskBytes = diskReserveBytes + Math.min(NativeMemory.getAllocatedBytes(), log.getDiskBytes());
         isShortOfDisk = freeDiskBytes < requiredDiskBytes;

@@ -3,9 +3,9 @@ package com.nivaro.velocity.server;
 import static com.nivaro.velocity.server.PrivateFields.readField;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.server.config.NodeEnvironment;
 import com.nivaro.velocity.raft.context.RaftOptions;
 import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.config.NodeEnvironment;
 import com.nivaro.velocity.server.network.DescriptorBudget;
 import com.nivaro.velocity.server.storage.LogMemory;
 import com.nivaro.velocity.server.storage.NodeRecovery;
@@ -69,7 +69,9 @@ final class NodeLimitsTest {
 
     @Test
     void keepsTheOutboxesOfAnyNumberOfPartitionsWithinASixteenthOfTheHeap() {
-        assertThat(1024L * LogMemory.createEngineOptions(NodeEnvironment.SYSTEM.heapBytes(), 1024).outboxMemoryBytes())
+        assertThat(1024L
+                        * LogMemory.createEngineOptions(NodeEnvironment.SYSTEM.heapBytes(), 1024)
+                                .outboxMemoryBytes())
                 .isLessThanOrEqualTo(Runtime.getRuntime().maxMemory() / 16);
     }
 }

@@ -3,10 +3,8 @@ package com.nivaro.velocity.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.stream.Stream;
-import java.util.Objects;
-import com.nivaro.velocity.client.DecisionRequest;
 import com.nivaro.velocity.client.AppendOptions;
+import com.nivaro.velocity.client.DecisionRequest;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.processor.memory.NativeMemory;
@@ -16,9 +14,11 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -77,10 +77,12 @@ final class ResourceShortageTest {
                     assertThat(client.decide(STREAM, refund).approved()).isTrue();
 
                     furtherBallast = NativeMemory.allocate(reserveBytes / 2);
-                    InProcessCluster.waitUntil("decisions are refused", () -> client.decideAsync(
-                                    STREAM, refund.withTimeout(Duration.ofSeconds(1)))
-                            .handle((_, failure) -> String.valueOf(failure).contains("exceeds memory_budget"))
-                            .join());
+                    InProcessCluster.waitUntil(
+                            "decisions are refused",
+                            () -> client.decideAsync(STREAM, refund.withTimeout(Duration.ofSeconds(1)))
+                                    .handle((_, failure) ->
+                                            String.valueOf(failure).contains("exceeds memory_budget"))
+                                    .join());
                 } finally {
                     Stream.of(ballast, furtherBallast).filter(Objects::nonNull).forEach(NativeMemory::free);
                 }

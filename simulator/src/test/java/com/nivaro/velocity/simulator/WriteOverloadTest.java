@@ -86,6 +86,31 @@ class WriteOverloadTest {
         }
     }
 
+    @Test
+    void queuesMoreThanTheFixedLimitIfThePartitionCommitsThatWithinTheQueueingDelay() {
+        assertThat(countRefusalsWithStall(150)).isZero();
+        assertThat(countRefusalsWithStall(600)).isPositive();
+    }
+
+    /** Sends 500 writes per second to a partition whose fixed limit is 100 ms of them. */
+    private static long countRefusalsWithStall(long stallMillis) {
+        EngineOptions options = EngineOptions.DEFAULTS.withMaxPendingRequests(50);
+        try (Scenario scenario =
+                new Scenario(new ClusterSettings(2, 1, Integer.MAX_VALUE, RaftOptions.DEFAULTS, options), _ -> {})) {
+            int writeCount = 1_500;
+            List<Response> responses = new ArrayList<>();
+            for (int index = 0; index < writeCount; index++) {
+                if (index == 1_100) {
+                    scenario.cluster.getNodes().forEach(node -> node.getDisk().stallFor(stallMillis * MILLISECOND));
+                }
+                scenario.simulation.clients.sendAttempt(scenario.createCharge(1), 1, TIMEOUT_MILLIS, responses::add);
+                scenario.runForMillis(2);
+            }
+            scenario.simulation.waitUntil("every write is answered", () -> responses.size() == writeCount);
+            return responses.stream().filter(Refusal.class::isInstance).count();
+        }
+    }
+
     /** Sends {@code ratePerSecond} attempts to the owner, and counts the answers that arrive within the timeout. */
     private static int[] countAnswersBySecond(Scenario scenario, int ratePerSecond, IntFunction<Write> writeByIndex) {
         int[] answerCounts = new int[2 * DURATION_SECONDS];

@@ -1,10 +1,10 @@
 package com.nivaro.velocity.cli.admin;
 
-import com.nivaro.velocity.client.admin.NodeConditions;
 import com.nivaro.velocity.cli.common.ClientCommand;
 import com.nivaro.velocity.cli.common.TextTable;
 import com.nivaro.velocity.client.ClusterStatus;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.client.admin.NodeConditions;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.NodeState;

@@ -195,7 +195,8 @@ public final class WriteForwarder {
         batchNodeId = raft.getOwnerNodeId();
         if (!raft.isCurrentFollower(nowNanos)
                 || context.host().isNodeCatchingUp()
-                || context.host().isSettling() || context.host().getStallPercent() > OwnershipPenalty.MAX_OWNER_STALL_PERCENT
+                || context.host().isSettling()
+                || context.host().getStallPercent() > OwnershipPenalty.MAX_OWNER_STALL_PERCENT
                 || !context.messenger().isWritable(batchNodeId)) {
             return false;
         }

@@ -56,6 +56,11 @@ public interface ShardHost {
         return false;
     }
 
+    /** Returns whether overload has made a request wait for so much of its timeout that refusing it helps the others. */
+    default boolean shouldShedRequest(long delayNanos, long timeoutNanos, long nowNanos) {
+        return false;
+    }
+
     /** Returns the share of the last seconds in which this shard's thread was kept from running. */
     default int getStallPercent() {
         return 0;

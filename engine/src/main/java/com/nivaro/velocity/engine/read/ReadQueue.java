@@ -220,7 +220,8 @@ public final class ReadQueue {
             if (backsOff && nowNanos < read.nextCheckNanos) {
                 blockedReads.add(read);
             } else {
-                long dueNanos = nowNanos < read.partialAnswerNanos ? read.partialAnswerNanos : read.request.deadlineNanos();
+                long dueNanos =
+                        nowNanos < read.partialAnswerNanos ? read.partialAnswerNanos : read.request.deadlineNanos();
                 read.nextCheckNanos = Math.min(dueNanos, nowNanos + (nowNanos - read.request.startNanos()) / 2);
                 dueReads.add(read);
             }

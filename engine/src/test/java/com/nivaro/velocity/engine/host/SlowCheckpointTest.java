@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.schema.Schema;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -62,29 +63,29 @@ class SlowCheckpointTest {
 
     @Test
     void staysStoppedAsTheNewOwnerAndHandsOver() {
-        BenchmarkShard follower = group.shards.getLast();
-        PartitionState state = follower.states.getFirst();
-        follower.areCheckpointsStalled = true;
+        List<BenchmarkShard> followers = group.shards.subList(1, 3);
+        followers.forEach(follower -> follower.areCheckpointsStalled = true);
         appendLargeEvents(0, 5000);
-        follower.resourceShortage = "node 3 exceeds memory_budget";
-        follower.isReserveExhausted = true;
-        long previousBytes = state.getUncheckpointedBytes();
-        appendLargeEvents(5000, 5100);
-
-        group.receiver.shard.beginShutdown();
-        group.shards.get(1).resourceShortage = "node 2 exceeds memory_budget";
-        group.shards.get(1).isReserveExhausted = true;
-        for (int tick = 0; tick < 10_000 && !follower.shard.ownsPartitions(); tick++) {
-            group.runTicks(1);
+        for (BenchmarkShard follower : followers) {
+            follower.resourceShortage = "the node exceeds memory_budget";
+            follower.isReserveExhausted = true;
         }
-        assertThat(follower.shard.ownsPartitions()).isTrue();
-        group.runTicks(100);
-        assertThat(state.getUncheckpointedBytes()).isEqualTo(previousBytes);
+        appendLargeEvents(5000, 5100);
+        long stoppedOffset = followers.getFirst().states.getFirst().getOffset();
 
-        group.shards.get(1).resourceShortage = null;
-        group.shards.get(1).isReserveExhausted = false;
+        group.areLinksCut = true;
+        group.receiver.shard.beginShutdown();
+        group.runTicks(1000);
+        group.areLinksCut = false;
+        group.runTicks(3000);
+        assertThat(followers).filteredOn(host -> host.shard.ownsPartitions()).hasSize(1);
+        assertThat(followers).allMatch(host -> host.states.getFirst().getOffset() <= stoppedOffset + 1);
+
+        BenchmarkShard other = followers.get(followers.getFirst().shard.ownsPartitions() ? 1 : 0);
+        other.resourceShortage = null;
+        other.isReserveExhausted = false;
         group.runTicks(5000);
-        assertThat(group.shards.get(1).shard.ownsPartitions()).isTrue();
+        assertThat(other.shard.ownsPartitions()).isTrue();
     }
 
     private void appendLargeEvents() {

@@ -82,7 +82,9 @@ public final class Handover {
         if (target == null
                 || target.nodeId != follower.nodeId
                 || follower.getVerifiedMatchIndex() < lastIndex
-                || (context.log.getAppliedIndex() < lastIndex && !context.host.isStateMissing() && !context.host.isApplyBlocked())
+                || (context.log.getAppliedIndex() < lastIndex
+                        && !context.host.isStateMissing()
+                        && !context.host.isApplyBlocked())
                 || context.activeNanos < nextSignalNanos) {
             return false;
         }

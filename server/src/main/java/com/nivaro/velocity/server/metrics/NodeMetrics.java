@@ -1,7 +1,7 @@
 package com.nivaro.velocity.server.metrics;
 
-import com.nivaro.velocity.client.admin.NodeConditions;
 import com.nivaro.velocity.client.admin.MoveProblems;
+import com.nivaro.velocity.client.admin.NodeConditions;
 import com.nivaro.velocity.client.admin.SchemaProblems;
 import com.nivaro.velocity.engine.ShardGauges;
 import com.nivaro.velocity.engine.host.Operation;

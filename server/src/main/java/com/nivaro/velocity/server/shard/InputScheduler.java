@@ -24,6 +24,10 @@ final class InputScheduler {
         schedulePass(loop);
     }
 
+    boolean hasContinuations() {
+        return !continuations.isEmpty();
+    }
+
     /** Unlike a task that is executed, a scheduled one waits for the loop's next iteration. */
     private void schedulePass(ScheduledExecutorService loop) {
         if (!isScheduled && !continuations.isEmpty() && !loop.isShutdown()) {

@@ -79,6 +79,7 @@ public final class ShardThread implements ShardHost {
     private final PacedEventLoop loop;
     private final StallMeter stallMeter = new StallMeter();
     private final SettlingMeter settlingMeter = new SettlingMeter(MonotonicClock.nanoTime());
+    private final LoadShedder shedder = new LoadShedder(MonotonicClock.nanoTime());
     private final ShardLog log;
     private final ShardMailbox mailbox;
     private final ClientConnections clients;
@@ -148,8 +149,10 @@ public final class ShardThread implements ShardHost {
                 shardIndex,
                 config.shardCount(),
                 new SecureRandom().nextLong(),
-                LogMemory.createRaftOptions(config.environment().heapBytes(), context.getLayout().getPartitionCount()),
-                LogMemory.createEngineOptions(config.environment().heapBytes(), context.getLayout().getPartitionCount()));
+                LogMemory.createRaftOptions(
+                        config.environment().heapBytes(), context.getLayout().getPartitionCount()),
+                LogMemory.createEngineOptions(
+                        config.environment().heapBytes(), context.getLayout().getPartitionCount()));
         shard = new Shard(shardConfig, this, partitions);
         shard.updateSchema(context.view().getSchema());
         shard.recordReachedEpoch(context.view().getState().serviceHistory().getReachedEpoch());
@@ -304,6 +307,11 @@ public final class ShardThread implements ShardHost {
     }
 
     @Override
+    public boolean shouldShedRequest(long delayNanos, long timeoutNanos, long nowNanos) {
+        return shedder.shouldRefuse(delayNanos, timeoutNanos, nowNanos);
+    }
+
+    @Override
     public int getStallPercent() {
         return stallMeter.getStallPercent();
     }
@@ -446,7 +454,10 @@ public final class ShardThread implements ShardHost {
         long endNanos = MonotonicClock.nanoTime();
         long cpuNanos = THREADS.getCurrentThreadCpuTime();
         settlingMeter.recordIteration(endNanos, cpuNanos - previousCpuNanos);
-        if (cpuNanos - previousCpuNanos > 8_000_000) LOGGER.info("LONG {}", (cpuNanos - previousCpuNanos) / 1_000_000); // PROBE
+        shedder.recordIteration(
+                endNanos,
+                cpuNanos - previousCpuNanos,
+                clients.getInputScheduler().hasContinuations());
         previousCpuNanos = cpuNanos;
         return stallMeter.recordIteration(endNanos, cpuNanos, deadlineNanos);
     }

@@ -1,7 +1,7 @@
 package com.nivaro.velocity.server.storage;
 
-import com.nivaro.velocity.processor.memory.NativeMemory;
 import com.nivaro.velocity.engine.host.RestoredCheckpoint;
+import com.nivaro.velocity.processor.memory.NativeMemory;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.raft.log.LogPosition;
@@ -186,7 +186,8 @@ public final class NodeRecovery {
                 config.environment().logSegmentBytes(),
                 config.walSizeLimitBytes(),
                 LogMemory.getRecoveryBytes(config.environment().heapBytes()),
-                LogMemory.getOffsetBytes(config.environment().heapBytes(), config.layout().getPartitionCount()));
+                LogMemory.getOffsetBytes(
+                        config.environment().heapBytes(), config.layout().getPartitionCount()));
     }
 
     private static <T> void runInParallel(List<T> partitions, PartitionTask<T> task) throws IOException {

@@ -12,13 +12,14 @@ import java.nio.file.Path;
  * temporary cluster for real ones. The logger writes to whatever {@link System#err} is at the time.
  */
 final class DivertedLog implements AutoCloseable {
-    private final InheritableThreadLocal<PrintStream> target = new InheritableThreadLocal<>();
+    private static final InheritableThreadLocal<PrintStream> TARGET = new InheritableThreadLocal<>();
+
     private final PrintStream standardError = System.err;
     private final PrintStream file;
 
     DivertedLog(Path path) throws IOException {
         file = new PrintStream(Files.newOutputStream(path), true, StandardCharsets.UTF_8);
-        target.set(file);
+        TARGET.set(file);
         OutputStream selector = new OutputStream() {
             @Override
             public void write(int value) {
@@ -36,12 +37,12 @@ final class DivertedLog implements AutoCloseable {
     @Override
     public void close() {
         System.setErr(standardError);
-        target.remove();
+        TARGET.remove();
         file.close();
     }
 
     private PrintStream getTarget() {
-        PrintStream stream = target.get();
+        PrintStream stream = TARGET.get();
         return stream == null ? standardError : stream;
     }
 }

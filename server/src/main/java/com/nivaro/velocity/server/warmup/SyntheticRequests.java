@@ -19,6 +19,7 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a mix of valid requests for one stream of any schema. Confined to one thread. */
@@ -42,9 +43,10 @@ final class SyntheticRequests {
     private final List<KeyDefinition> readableKeys;
     private final List<DecisionDefinition> decisions;
     private final List<DecisionDefinition> guards;
-    private final long[] windowLengthsMillis;
+    private final long[] lifetimesMillis;
     private final SplittableRandom random = new SplittableRandom();
-    private final AtomicReferenceArray<@Nullable AnsweredEvent> keptEvents = new AtomicReferenceArray<>(KEPT_EVENT_COUNT);
+    private final AtomicReferenceArray<@Nullable AnsweredEvent> keptEvents =
+            new AtomicReferenceArray<>(KEPT_EVENT_COUNT);
     private volatile @Nullable AnsweredEvent latestEvent;
 
     SyntheticRequests(StreamDefinition stream) {
@@ -58,11 +60,13 @@ final class SyntheticRequests {
         decisions = stream.decisions().stream()
                 .filter(decision -> !guards.contains(decision))
                 .toList();
-        windowLengthsMillis = stream.keys().stream()
+        LongStream windowLengths = stream.keys().stream()
                 .flatMap(key -> key.aggregates().stream())
                 .map(AggregateDefinition::window)
                 .filter(window -> window instanceof TimeWindow.Sliding)
-                .mapToLong(TimeWindow::getTypicalLengthMillis)
+                .mapToLong(TimeWindow::getTypicalLengthMillis);
+        lifetimesMillis = LongStream.concat(windowLengths, LongStream.of(stream.retentionMillis()))
+                .filter(millis -> millis > 0)
                 .distinct()
                 .toArray();
     }
@@ -79,7 +83,10 @@ final class SyntheticRequests {
         }
         if (percentile < 78) {
             return client.readEventAsync(
-                    stream.name(), getPrimaryKey(earlier), earlier.sent().event().getId(), ReadOptions.DEFAULTS);
+                    stream.name(),
+                    getPrimaryKey(earlier),
+                    earlier.sent().event().getId(),
+                    ReadOptions.DEFAULTS);
         }
         if (percentile < 80 && !decisions.isEmpty()) {
             return client.decideAsync(stream.name(), createDecision(earlier));
@@ -102,21 +109,23 @@ final class SyntheticRequests {
         String[] values = key.fields().stream()
                 .map(field -> earlier.sent().values().get(field.id()))
                 .toArray(String[]::new);
-        ReadOptions options =
-                switch (random.nextInt(3)) {
-                    case 0 -> ReadOptions.DEFAULTS;
-                    case 1 -> ReadOptions.DEFAULTS.withMaxStalenessMillis(MAX_STALENESS_MILLIS);
-                    default ->
-                        ReadOptions.DEFAULTS
-                                .withMaxStalenessMillis(MAX_STALENESS_MILLIS)
-                                .withMinPosition(earlier.result().getToken());
-                };
+        ReadOptions options = switch (random.nextInt(3)) {
+            case 0 -> ReadOptions.DEFAULTS;
+            case 1 -> ReadOptions.DEFAULTS.withMaxStalenessMillis(MAX_STALENESS_MILLIS);
+            default ->
+                ReadOptions.DEFAULTS
+                        .withMaxStalenessMillis(MAX_STALENESS_MILLIS)
+                        .withMinPosition(earlier.result().getToken());
+        };
         return client.readAsync(
                 stream.name(), key.name(), values.length == 1 ? values[0] : CompositeKeys.joinValues(values), options);
     }
 
     private SentEvent createEvent() {
-        Event event = Event.withId(createId()).withTime(System.currentTimeMillis() - chooseAgeMillis());
+        DecisionDefinition guard = chooseGuard();
+        // A guard refuses an event that is older than its windows.
+        long ageMillis = guard == null ? chooseAgeMillis() : 0;
+        Event event = Event.withId(createId()).withTime(System.currentTimeMillis() - ageMillis);
         List<String> values = stream.fields().stream().map(this::createText).toList();
         for (FieldDefinition field : stream.fields()) {
             if (!field.mutable() && (field.required() || random.nextInt(8) > 0)) {
@@ -127,12 +136,15 @@ final class SyntheticRequests {
                 };
             }
         }
+        AppendOptions options = AppendOptions.DEFAULTS.withExcludeCurrent(random.nextInt(16) == 0);
+        return new SentEvent(guard == null ? event : addGuard(event, guard), values, options);
+    }
+
+    private @Nullable DecisionDefinition chooseGuard() {
         if (stream.requiredDecisionIndex() != StreamDefinition.NO_DECISION) {
-            event = addGuard(event, stream.decisions().get(stream.requiredDecisionIndex()));
-        } else if (!guards.isEmpty() && random.nextBoolean()) {
-            event = addGuard(event, chooseElement(guards));
+            return stream.decisions().get(stream.requiredDecisionIndex());
         }
-        return new SentEvent(event, values, AppendOptions.DEFAULTS.withExcludeCurrent(random.nextInt(16) == 0));
+        return guards.isEmpty() || random.nextBoolean() ? null : chooseElement(guards);
     }
 
     private Event addGuard(Event event, DecisionDefinition guard) {
@@ -163,12 +175,12 @@ final class SyntheticRequests {
         return request;
     }
 
-    /** A third of the events are about to leave a window, so that expiry runs too. */
+    /** A third of the events are about to leave a window or the retention, so that expiry runs too. */
     private long chooseAgeMillis() {
-        if (windowLengthsMillis.length == 0 || random.nextInt(3) > 0) {
+        if (lifetimesMillis.length == 0 || random.nextInt(3) > 0) {
             return random.nextInt(MAX_DELAY_MILLIS);
         }
-        long lengthMillis = windowLengthsMillis[random.nextInt(windowLengthsMillis.length)];
+        long lengthMillis = lifetimesMillis[random.nextInt(lifetimesMillis.length)];
         return Math.max(0, lengthMillis - random.nextInt(MAX_REMAINING_WINDOW_MILLIS));
     }
 

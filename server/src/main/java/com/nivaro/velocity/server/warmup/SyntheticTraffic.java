@@ -2,12 +2,16 @@ package com.nivaro.velocity.server.warmup;
 
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.protocol.VelocityException;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,24 +29,22 @@ final class SyntheticTraffic implements AutoCloseable {
 
     private final List<VelocityClient> clients;
     private final List<SyntheticRequests> streams;
+    private final boolean hasRetention;
     private final Semaphore permits = new Semaphore(MAX_IN_FLIGHT);
     private final LongAdder answerCount = new LongAdder();
-    private final LongAdder failureCount = new LongAdder();
+    private final AtomicBoolean hasLoggedRefusal = new AtomicBoolean();
     private final Thread thread;
     private volatile boolean isClosed;
 
     SyntheticTraffic(Schema schema, List<VelocityClient> clients) {
         this.clients = clients;
+        hasRetention = schema.hasRetention();
         streams = schema.getStreams().stream().map(SyntheticRequests::new).toList();
         thread = Thread.ofPlatform().name("warm-up-traffic").daemon().start(this::sendRequests);
     }
 
     long getAnswerCount() {
         return answerCount.sum();
-    }
-
-    long getFailureCount() {
-        return failureCount.sum();
     }
 
     @Override
@@ -55,6 +57,23 @@ final class SyntheticTraffic implements AutoCloseable {
         }
     }
 
+    private void recordResult(@Nullable Throwable failure) {
+        permits.release();
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        if (cause == null) {
+            answerCount.increment();
+        } else if (!isClosed
+                && !(cause instanceof VelocityException refusal && isExpected(refusal))
+                && hasLoggedRefusal.compareAndSet(false, true)) {
+            LOGGER.warn("a synthetic request is invalid", cause);
+        }
+    }
+
+    /** Faults cause retryable errors, and an event can expire before it is repeated or read. */
+    private boolean isExpected(VelocityException refusal) {
+        return refusal.isRetryable() || hasRetention;
+    }
+
     private void sendRequests() {
         ThreadLocalRandom random = ThreadLocalRandom.current();
         for (long tick = 1; !isClosed; tick++) {
@@ -62,13 +81,7 @@ final class SyntheticTraffic implements AutoCloseable {
             for (int index = 0; index < count && permits.tryAcquire(); index++) {
                 streams.get(random.nextInt(streams.size()))
                         .sendRequest(clients.get(random.nextInt(clients.size())))
-                        .whenComplete((_, failure) -> {
-                            permits.release();
-                            (failure == null ? answerCount : failureCount).increment();
-                            if (failure != null && failureCount.sum() % 100 == 1) {
-                                LOGGER.info("a synthetic request has failed: {}", failure.getMessage());
-                            }
-                        });
+                        .whenComplete((_, failure) -> recordResult(failure));
             }
             LockSupport.parkNanos(TICK_NANOS);
         }

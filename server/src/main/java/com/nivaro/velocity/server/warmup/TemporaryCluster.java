@@ -1,15 +1,14 @@
 package com.nivaro.velocity.server.warmup;
 
-import java.time.InstantSource;
-import com.nivaro.velocity.protocol.upgrade.FeatureRange;
-import com.nivaro.velocity.server.config.NodeEnvironment;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.server.Node;
 import com.nivaro.velocity.server.config.DataDirectory;
 import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.config.NodeEnvironment;
 import com.nivaro.velocity.server.config.NodeIdentity;
 import com.nivaro.velocity.server.config.TlsFiles;
 import com.nivaro.velocity.server.creation.FounderDisk;
@@ -25,6 +24,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -170,7 +170,8 @@ final class TemporaryCluster implements AutoCloseable {
         NodeConfig config = configs.get(nodeId);
         if (config == null) {
             String text = new Dump(DumpSettings.builder().build()).dumpToString(createSettings(nodeId));
-            config = NodeConfig.load(Files.writeString(directory.resolve("node-%s.yaml".formatted(nodeId)), text), ENVIRONMENT);
+            config = NodeConfig.load(
+                    Files.writeString(directory.resolve("node-%s.yaml".formatted(nodeId)), text), ENVIRONMENT);
             configs.put(nodeId, config);
         }
         return config;
@@ -185,7 +186,9 @@ final class TemporaryCluster implements AutoCloseable {
         settings.put("secret_file", "secret");
         settings.put("partition_count", PARTITION_COUNT);
         settings.put("shard_count", Math.min(realConfig.shardCount(), MAX_SHARD_COUNT));
-        settings.put("listen_address", formatAddress(listenHost.getHostAddress(), getAddress(nodeId).port()));
+        settings.put(
+                "listen_address",
+                formatAddress(listenHost.getHostAddress(), getAddress(nodeId).port()));
         settings.put("http_address", formatAddress(listenHost.getHostAddress(), reservePort()));
         settings.put("shutdown_delay", "0s");
         settings.put("wal_size_limit", "2MiB");
@@ -195,7 +198,12 @@ final class TemporaryCluster implements AutoCloseable {
                 "nodes",
                 addresses.subList(0, Math.max(nodeId, ClusterLayout.ZONE_COUNT)).stream()
                         .map(node -> Map.of(
-                                "id", node.id(), "zone", node.zone(), "address", formatAddress(node.host(), node.port())))
+                                "id",
+                                node.id(),
+                                "zone",
+                                node.zone(),
+                                "address",
+                                formatAddress(node.host(), node.port())))
                         .toList());
         if (realConfig.security().credentialsFile() != null) {
             settings.put("credentials_file", "credentials");
@@ -205,7 +213,8 @@ final class TemporaryCluster implements AutoCloseable {
             settings.put(
                     "tls",
                     Map.of(
-                            "certificate", files.certificateFile().toAbsolutePath().toString(),
+                            "certificate",
+                                    files.certificateFile().toAbsolutePath().toString(),
                             "key", files.keyFile().toAbsolutePath().toString(),
                             "ca", files.caFile().toAbsolutePath().toString()));
         }

@@ -25,8 +25,9 @@ import org.slf4j.LoggerFactory;
  * what an owner, an election and a copy need. Only latency depends on it. Measurements: {@code journal/design/warm-up.md}.
  *
  * @param timeLimit after which the node starts with what has been compiled; zero for no warm-up
+ * @param waitsForCompilation whether the traffic continues after the faults until the JIT is nearly idle
  */
-public record WarmUp(Duration timeLimit) implements Node.StartHook {
+public record WarmUp(Duration timeLimit, boolean waitsForCompilation) implements Node.StartHook {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
 
     /** A JVM option and no setting, because it concerns the JIT, and a release without a warm-up ignores it. */
@@ -41,18 +42,18 @@ public record WarmUp(Duration timeLimit) implements Node.StartHook {
     private static final int MAX_UNFINISHED_COUNT = 2;
 
     /** What a warm-up has done. */
-    record Result(boolean hasRunFaults, long answerCount, long failureCount) {}
+    private record Result(boolean hasRunFaults, long answerCount) {}
 
     /** Reads the time limit. By default there is no warm-up on a JVM that is too small for a peak, or has no optimizing compiler. */
     public static WarmUp fromSystemProperty() {
         String seconds = System.getProperty(TIME_LIMIT_PROPERTY);
         if (seconds == null) {
-            return new WarmUp(Duration.ofSeconds(isProductionJvm() ? DEFAULT_TIME_LIMIT_SECONDS : 0));
+            return new WarmUp(Duration.ofSeconds(isProductionJvm() ? DEFAULT_TIME_LIMIT_SECONDS : 0), true);
         }
         if (!seconds.matches("[0-9]{1,3}")) {
             throw new ConfigException("-D%s=%s must be 0 to 999".formatted(TIME_LIMIT_PROPERTY, seconds));
         }
-        return new WarmUp(Duration.ofSeconds(Integer.parseInt(seconds)));
+        return new WarmUp(Duration.ofSeconds(Integer.parseInt(seconds)), true);
     }
 
     @Override
@@ -73,7 +74,8 @@ public record WarmUp(Duration timeLimit) implements Node.StartHook {
             }
             LOGGER.info("node {} warms up for at most {} s", config.nodeId(), timeLimit.toSeconds());
             long startNanos = MonotonicClock.nanoTime();
-            Files.write(getAttemptsFile(PrivateFiles.createDirectories(directory)), new byte[(int) unfinishedCount + 1]);
+            Files.write(
+                    getAttemptsFile(PrivateFiles.createDirectories(directory)), new byte[(int) unfinishedCount + 1]);
             Result result;
             try (DivertedLog _ = new DivertedLog(logFile)) {
                 result = runCluster(config, schemaText, tls, directory);
@@ -83,7 +85,7 @@ public record WarmUp(Duration timeLimit) implements Node.StartHook {
             LOGGER.info(
                     "the warm-up took {} ms for {} requests{}",
                     TimeUnit.NANOSECONDS.toMillis(MonotonicClock.nanoTime() - startNanos),
-                    result.answerCount() + result.failureCount(),
+                    result.answerCount(),
                     result.hasRunFaults() ? "" : ", and ended before its last fault");
         } catch (IOException | RuntimeException failure) {
             LOGGER.warn("the warm-up has failed, so requests can be late at first; see {}", logFile, failure);
@@ -92,7 +94,7 @@ public record WarmUp(Duration timeLimit) implements Node.StartHook {
         }
     }
 
-    Result runCluster(NodeConfig config, String schemaText, @Nullable NodeTls tls, Path directory)
+    private Result runCluster(NodeConfig config, String schemaText, @Nullable NodeTls tls, Path directory)
             throws IOException, InterruptedException {
         long deadlineNanos = MonotonicClock.nanoTime() + timeLimit.toNanos();
         try (TemporaryCluster cluster = new TemporaryCluster(config, tls, directory)) {
@@ -103,11 +105,13 @@ public record WarmUp(Duration timeLimit) implements Node.StartHook {
                 try {
                     script.runFaults();
                     hasRunFaults = true;
-                    script.waitForCompilation();
+                    if (waitsForCompilation) {
+                        script.waitForCompilation();
+                    }
                 } catch (TimeoutException _) {
                     LOGGER.info("the warm-up has reached its time limit");
                 }
-                return new Result(hasRunFaults, traffic.getAnswerCount(), traffic.getFailureCount());
+                return new Result(hasRunFaults, traffic.getAnswerCount());
             }
         }
     }

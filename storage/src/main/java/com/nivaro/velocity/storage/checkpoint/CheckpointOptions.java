@@ -1,7 +1,7 @@
 package com.nivaro.velocity.storage.checkpoint;
 
-import java.util.function.BooleanSupplier;
 import com.nivaro.velocity.storage.history.HistoryOptions;
+import java.util.function.BooleanSupplier;
 
 /**
  * The resources that the partition stores of one node share.
@@ -15,9 +15,13 @@ public record CheckpointOptions(
     private static final long UNPACED_DICTIONARY_BYTES = 32L << 20;
 
     /** {@code dictionaryBytes} bounds the dictionaries of each partition in memory, and they are released while {@code isMemoryShort}. */
-    public static CheckpointOptions createPaced(int partitionCount, long dictionaryBytes, BooleanSupplier isMemoryShort) {
+    public static CheckpointOptions createPaced(
+            int partitionCount, long dictionaryBytes, BooleanSupplier isMemoryShort) {
         return new CheckpointOptions(
-                partitionCount, HistoryOptions.createDefault(dictionaryBytes).withMemoryShortage(isMemoryShort), 256L << 20, 512L << 20);
+                partitionCount,
+                HistoryOptions.createDefault(dictionaryBytes).withMemoryShortage(isMemoryShort),
+                256L << 20,
+                512L << 20);
     }
 
     /** For stores outside a running node, whose I/O delays no request. */

@@ -1,8 +1,8 @@
 package com.nivaro.velocity.storage.history;
 
-import java.util.function.BooleanSupplier;
 import com.nivaro.velocity.storage.history.index.RunIndex;
 import com.nivaro.velocity.storage.history.segment.SegmentOptions;
+import java.util.function.BooleanSupplier;
 
 /**
  * The sizes at which a {@link HistoryStore} ends files and runs maintenance. Only the simulator lowers the last two.

@@ -11,7 +11,8 @@ import java.util.function.BooleanSupplier;
  * @param maxOpenFiles the number of files that stay open for lookups
  * @param isMemoryShort while it is true, the next change releases the dictionaries, and texts are stored inline
  */
-public record SegmentOptions(int maxSegmentPages, long maxDictionaryBytes, int maxOpenFiles, BooleanSupplier isMemoryShort) {
+public record SegmentOptions(
+        int maxSegmentPages, long maxDictionaryBytes, int maxOpenFiles, BooleanSupplier isMemoryShort) {
     /** Leaves addresses for the rows that are buffered when a segment becomes full. */
     private static final int MAX_SEGMENT_PAGES = (1 << BlockAddress.PAGE_BITS) - 4096;
 

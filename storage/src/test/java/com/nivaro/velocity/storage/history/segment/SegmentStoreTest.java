@@ -227,7 +227,7 @@ class SegmentStoreTest {
         fixture.appendRecords(List.of());
         assertThat(fixture.store.getDictionaryBytes()).isZero();
         for (int batch = 1; batch <= 3; batch++) {
-            fixture.appendRecords(events.createEvents(30_000, batch * 100_000, 30_000, 1));
+            fixture.appendRecords(events.createEvents(30_000, batch * 100_000L, 30_000, 1));
         }
 
         assertThat(fixture.store.getDictionaryBytes()).isLessThan(1 << 20);

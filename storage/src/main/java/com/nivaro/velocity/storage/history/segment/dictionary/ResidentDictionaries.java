@@ -1,6 +1,5 @@
 package com.nivaro.velocity.storage.history.segment.dictionary;
 
-import java.util.function.BooleanSupplier;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
