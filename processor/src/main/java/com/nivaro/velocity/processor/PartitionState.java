@@ -88,9 +88,7 @@ public final class PartitionState implements AutoCloseable {
 
     /** Restores the window inputs of one chunk of the restored checkpoint or of an earlier one. */
     public void replayWindowChunk(byte[] chunk) {
-        if (chunk.length > 0 && chunk[0] == WindowInputLog.RECENT_VALUES_CHUNK) {
-            components.windows().getRecentValues().restoreBlock(chunk, getLogTime());
-        } else {
+        if (!components.windows().tryRestoreChunk(chunk, getLogTime())) {
             applier.replayInputs(WindowInputLog.openChunk(chunk));
         }
     }

@@ -104,6 +104,14 @@ public record Column(
                 && sliding.lengthMillis() <= maxMillis;
     }
 
+    Column withWindow(TimeWindow otherWindow) {
+        return new Column(function, field, condition, otherWindow, cap);
+    }
+
+    boolean readsTime() {
+        return field != null && field.value != null && field.value.isTime();
+    }
+
     public boolean isText() {
         return field != null && field.isText();
     }

@@ -1,11 +1,15 @@
 package com.nivaro.velocity.processor.aggregate;
 
+import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.window.AggregateTable;
+import com.nivaro.velocity.processor.window.EntryCursor;
 import com.nivaro.velocity.processor.window.FirstLastTable;
 import com.nivaro.velocity.processor.window.TableClock;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.processor.window.WindowKey;
 import com.nivaro.velocity.processor.window.WindowStore;
+import com.nivaro.velocity.processor.window.record.RecordColumn;
+import com.nivaro.velocity.processor.window.record.RecordStore;
 import com.nivaro.velocity.processor.window.tree.WindowSpec;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -25,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state of the columns of one key name, as one version of the schema sees it. The {@linkplain Column#isReplayed
  * replayed} columns that the stream began with come first, by window length, and are in a {@link WindowStore}. Each of
- * the others has a {@link ColumnTable}. The versions share that state, so an input of an earlier one reaches the columns
+ * the others is a {@link ColumnTable} in the {@link RecordStore}. The versions share that state, so an input of an earlier one reaches the columns
  * that remain.
  */
 public final class ColumnStore implements AutoCloseable {
@@ -39,6 +43,7 @@ public final class ColumnStore implements AutoCloseable {
     private final int replayedCount;
     private final long longestReplayedMillis;
     private final WindowStore store;
+    private final RecordStore records;
     private final ColumnTable[] tables;
     private final WindowKey tableKey = new WindowKey();
 
@@ -57,12 +62,14 @@ public final class ColumnStore implements AutoCloseable {
             int generation,
             int[] replayedSlots,
             WindowStore store,
+            RecordStore records,
             List<ColumnTable> tables,
             InexactColumns inexactColumns) {
         this.inexactColumns = inexactColumns;
         this.generation = generation;
         this.columns = columns;
         this.store = store;
+        this.records = records;
         this.tables = tables.toArray(ColumnTable[]::new);
         replayedCount = replayedSlots.length;
         longestReplayedMillis = replayedCount == 0 ? 0 : getReplayedMillis(columns.get(replayedCount - 1));
@@ -75,22 +82,30 @@ public final class ColumnStore implements AutoCloseable {
         BitSet liveSlots = new BitSet();
         Arrays.stream(replayedSlots).forEach(liveSlots::set);
         store.retainColumns(liveSlots, getTables());
+        for (int index = 0; index < tables.size(); index++) {
+            tables.get(index).state.setResultIndex(2 * slotByColumn[replayedCount + index]);
+        }
     }
 
-    public static ColumnStore createEmpty(Collection<Column> requiredColumns, long hashSeed) {
+    public static ColumnStore createEmpty(KeyDefinition key, Collection<Column> requiredColumns, long hashSeed) {
         List<Column> columns = requiredColumns.stream()
                 .distinct()
                 .sorted(Comparator.comparingLong(ColumnStore::getReplayedMillis))
                 .toList();
         int replayedCount = (int) columns.stream().filter(Column::isReplayed).count();
+        WindowStore store = new WindowStore(groupByWindow(columns.subList(0, replayedCount)), hashSeed);
+        // The keys with one prefix are in one partition only if they are local.
+        RecordStore records =
+                new RecordStore(store, key.isLocal() ? key.fields().size() - 1 : 0);
+        store.attachRecords(records);
         return new ColumnStore(
                 columns,
                 0,
                 IntStream.range(0, replayedCount).toArray(),
-                new WindowStore(groupByWindow(columns.subList(0, replayedCount)), hashSeed),
-                columns.stream()
-                        .skip(replayedCount)
-                        .map(column -> new ColumnTable(column, null))
+                store,
+                records,
+                SectionPlanner.addColumns(columns.subList(replayedCount, columns.size()), false, records).stream()
+                        .map(state -> new ColumnTable(state, null))
                         .toList(),
                 new InexactColumns());
     }
@@ -112,21 +127,24 @@ public final class ColumnStore implements AutoCloseable {
                     nextTables.add(tables[column - replayedCount]);
                 }
             } else if (column >= replayedCount) {
-                tables[column - replayedCount].dropTable();
+                tables[column - replayedCount].dropTable(records);
             }
         }
         inexactColumns.retainColumns(nextColumns);
-        for (Column column : requiredColumns) {
-            if (!nextColumns.contains(column)) {
-                nextColumns.add(column);
-                nextTables.add(new ColumnTable(column, new Coverage(column.window(), sourceCount, generation)));
-            }
+        List<Column> addedColumns = requiredColumns.stream()
+                .distinct()
+                .filter(column -> !nextColumns.contains(column))
+                .toList();
+        nextColumns.addAll(addedColumns);
+        for (RecordColumn state : SectionPlanner.addColumns(addedColumns, true, records)) {
+            nextTables.add(new ColumnTable(state, new Coverage(state.getTable().getWindow(), sourceCount, generation)));
         }
         return new ColumnStore(
                 List.copyOf(nextColumns),
                 generation + 1,
                 nextSlots.build().toArray(),
                 store,
+                records,
                 nextTables,
                 inexactColumns);
     }
@@ -138,6 +156,31 @@ public final class ColumnStore implements AutoCloseable {
     /** Returns the columns in the {@link WindowStore}, which have the same indexes in {@link #getColumns}. */
     List<Column> listReplayedColumns() {
         return columns.subList(0, replayedCount);
+    }
+
+    RecordStore getRecords() {
+        return records;
+    }
+
+    /** {@code tableIndex} is an index in {@link #getTables}. */
+    RecordColumn getRecordColumn(int tableIndex) {
+        return tables[tableIndex].state;
+    }
+
+    /** Returns whether the key's record itself has entries of the column. */
+    boolean hasRows(int column, WindowKey key) {
+        return column >= replayedCount && records.hasRows(tables[column - replayedCount].state, key);
+    }
+
+    /** Returns a key's entries in a column, or null if none is after {@code cutoff}. A replayed column has only expired ones. */
+    @Nullable
+    EntryCursor openEntries(int column, WindowKey key, long cutoff, long logTime) {
+        store.requireOpen();
+        if (column >= replayedCount) {
+            return records.openEntries(tables[column - replayedCount].state, key, cutoff);
+        }
+        AggregateTable expired = prepareEntryTable(column, logTime);
+        return expired == null ? null : expired.openEntries(key, cutoff);
     }
 
     List<AggregateTable> getTables() {
@@ -173,7 +216,7 @@ public final class ColumnStore implements AutoCloseable {
                 : tables[column - replayedCount].table.getClock();
     }
 
-    /** Returns the table that has a column's entries by key. That of a replayed column has only expired ones, or is null. */
+    /** Returns the table with the entries that are in no record. That of a replayed column has only expired ones, or is null. */
     @Nullable
     AggregateTable prepareEntryTable(int column, long logTime) {
         return column < replayedCount
@@ -236,15 +279,15 @@ public final class ColumnStore implements AutoCloseable {
         if (loadsResults) {
             resultTime = logTime;
         }
-        if (tables.length == 0) {
+        if (tables.length == 0 || key.isSuperseded) {
             return;
         }
-        tableKey.wrap(key.hash, array, key.keyOffset, key.keyLength);
         for (int column = replayedCount; column < columns.size(); column++) {
             if (event.isInColumn(column)) {
-                addToTable(column, time, event, logTime, false);
+                stageOperand(column, time, event, false);
             }
         }
+        addStagedValues(key, array, time, logTime);
         if (loadsResults) {
             loadTableResults(logTime);
         }
@@ -270,19 +313,13 @@ public final class ColumnStore implements AutoCloseable {
             BitSet selected,
             long logTime,
             LongPredicate hadActiveRulesAt) {
-        store.requireOpen();
-        tableKey.wrap(key.hash, array, key.keyOffset, key.keyLength);
-        for (int column = replayedCount; column < columns.size(); column++) {
+        for (int column = replayedCount; column < columns.size() && !key.isSuperseded; column++) {
             if (selected.get(column) && event.isInColumn(column)) {
                 Coverage coverage = findCoverage(column);
-                addToTable(
-                        column,
-                        time,
-                        event,
-                        logTime,
-                        coverage != null && hadActiveRulesAt.test(coverage.getAddedOffset()));
+                stageOperand(column, time, event, coverage != null && hadActiveRulesAt.test(coverage.getAddedOffset()));
             }
         }
+        addStagedValues(key, array, time, logTime);
     }
 
     /** Returns whether the two versions of an event differ in any count or sum. */
@@ -316,17 +353,16 @@ public final class ColumnStore implements AutoCloseable {
                 addReplayedValues(key, array, time, logTime, false);
             }
         }
-        store.requireOpen();
-        tableKey.wrap(key.hash, array, key.keyOffset, key.keyLength);
-        for (int column = replayedCount; column < columns.size(); column++) {
+        for (int column = replayedCount; column < columns.size() && !key.isSuperseded; column++) {
             if (!skipped.get(column)
                     && !tables[column - replayedCount].isDropped()
                     && isCorrected(column, before, after)) {
                 long high = after.getNumber(column) < before.getNumber(column) ? -1 : 0;
                 long low = after.getNumber(column) - before.getNumber(column);
-                tables[column - replayedCount].table.addNumber(tableKey, time, low, high, logTime);
+                tables[column - replayedCount].state.stageNumber(time, low, high, false);
             }
         }
+        addStagedValues(key, array, time, logTime);
     }
 
     /** Consumes the part of a snapshot input that follows its key. */
@@ -335,10 +371,10 @@ public final class ColumnStore implements AutoCloseable {
         if (tableIndex >= tables.length) {
             throw new MalformedDataException("snapshot has unknown tableIndex=%s".formatted(tableIndex));
         }
-        store.requireOpen();
+        store.beginAccess();
         tableKey.wrap(key.hash, snapshot.getArray(), key.keyOffset, key.keyLength);
-        if (!tables[tableIndex].isDropped()) {
-            tables[tableIndex].table.restoreEntries(tableKey, snapshot, logTime);
+        if (!tables[tableIndex].isDropped() && !key.isSuperseded) {
+            records.restoreEntries(tables[tableIndex].state, tableKey, snapshot, logTime);
         }
     }
 
@@ -356,9 +392,9 @@ public final class ColumnStore implements AutoCloseable {
         if (column < replayedCount) {
             store.read(hash, array, keyOffset, keyLength, asOf, results);
         } else {
-            store.requireOpen();
+            store.beginAccess();
             tableKey.wrap(hash, array, keyOffset, keyLength);
-            tables[column - replayedCount].table.loadResult(tableKey, asOf, results, 2 * slotByColumn[column]);
+            records.loadResult(tables[column - replayedCount].state, tableKey, asOf, results);
         }
     }
 
@@ -396,25 +432,30 @@ public final class ColumnStore implements AutoCloseable {
                 loadsResults ? results : null);
     }
 
-    private void addToTable(int column, long time, Operands event, long logTime, boolean isBackfilled) {
-        if (tables[column - replayedCount].isDropped()) {
+    private void stageOperand(int column, long time, Operands event, boolean isBackfilled) {
+        ColumnTable table = tables[column - replayedCount];
+        if (table.isDropped()) {
             return;
         }
-        AggregateTable table = tables[column - replayedCount].table;
-        table.setBackfilled(isBackfilled);
         if (columns.get(column).isText()) {
             int offset = event.getTextOffset(column);
-            table.addText(tableKey, time, event.getTextArray(), offset, event.getTextLength(column), logTime);
+            table.state.stageText(time, event.getTextArray(), offset, event.getTextLength(column), isBackfilled);
         } else {
             long value = event.getNumber(column);
-            table.addNumber(tableKey, time, value, value >> 63, logTime);
+            table.state.stageNumber(time, value, value >> 63, isBackfilled);
         }
+    }
+
+    private void addStagedValues(WindowOperation key, byte[] array, long time, long logTime) {
+        store.beginAccess();
+        records.addStagedValues(tableKey.wrap(key.hash, array, key.keyOffset, key.keyLength), time, logTime);
     }
 
     private void loadTableResults(long asOf) {
         resultTime = asOf;
-        for (int index = 0; index < tables.length; index++) {
-            tables[index].table.loadResult(tableKey, asOf, results, 2 * slotByColumn[replayedCount + index]);
+        if (tables.length > 0) {
+            Arrays.fill(results, 2 * store.getColumnCount(), results.length, 0);
+            records.loadResults(tableKey, asOf, results);
         }
     }
 

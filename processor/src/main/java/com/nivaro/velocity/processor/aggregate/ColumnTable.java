@@ -1,10 +1,15 @@
 package com.nivaro.velocity.processor.aggregate;
 
 import com.nivaro.velocity.processor.window.AggregateTable;
+import com.nivaro.velocity.processor.window.record.RecordColumn;
+import com.nivaro.velocity.processor.window.record.RecordStore;
 import org.jspecify.annotations.Nullable;
 
-/** The state of a column that is not in the shared window store. The schema versions that have the column share it. */
+/** The state of a column whose entries are in the keys' records. The schema versions that have the column share it. */
 final class ColumnTable {
+    final RecordColumn state;
+
+    /** Has the entries that have outgrown their record. */
     final AggregateTable table;
 
     /** Null if the column is as old as its stream, and so has every event. */
@@ -12,8 +17,9 @@ final class ColumnTable {
 
     private boolean isDropped;
 
-    ColumnTable(Column column, @Nullable Coverage coverage) {
-        table = column.createTable(coverage != null);
+    ColumnTable(RecordColumn state, @Nullable Coverage coverage) {
+        this.state = state;
+        table = state.getTable();
         this.coverage = coverage;
     }
 
@@ -22,8 +28,9 @@ final class ColumnTable {
         return isDropped;
     }
 
-    void dropTable() {
+    void dropTable(RecordStore records) {
         isDropped = true;
+        records.dropColumn(state);
         table.close();
     }
 }

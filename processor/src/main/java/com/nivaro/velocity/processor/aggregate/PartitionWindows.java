@@ -8,6 +8,7 @@ import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.schema.AggregateHistory;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.window.WindowStore;
+import com.nivaro.velocity.processor.window.record.RecordSnapshots;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -39,6 +41,8 @@ public final class PartitionWindows implements AutoCloseable {
     private final long hashSeed;
     private final WindowInputLog inputLog;
     private final RecentValues recentValues;
+    private final WindowSnapshots snapshots;
+    private final BooleanSupplier hasRecordFormats;
     private final ByteReader content = new ByteReader();
     private final EvaluationRules rules = new EvaluationRules(this);
     private final LongPredicate hadActiveRulesAt = rules::wasActiveAt;
@@ -66,17 +70,24 @@ public final class PartitionWindows implements AutoCloseable {
     private int[][] indexByLayout = {};
 
     private KeyWindows[] currentWindows = {};
-    private WindowSnapshots snapshots;
+
     private long fillCheckTime;
     private boolean hasFullTable;
 
-    public PartitionWindows(Schema schema, int partitionCount, long hashSeed, WindowInputLog inputLog) {
+    /** {@code hasRecordFormats} returns whether the partition has applied a command of feature level 3. */
+    public PartitionWindows(
+            Schema schema,
+            int partitionCount,
+            long hashSeed,
+            WindowInputLog inputLog,
+            BooleanSupplier hasRecordFormats) {
+        this.hasRecordFormats = hasRecordFormats;
         this.schema = schema;
         this.partitionCount = partitionCount;
         this.hashSeed = hashSeed;
         this.inputLog = inputLog;
         recentValues = new RecentValues(inputLog);
-        snapshots = new WindowSnapshots(List.of(), inputLog);
+        snapshots = new WindowSnapshots(inputLog, hasRecordFormats);
         changeSchema(0, schema);
     }
 
@@ -112,7 +123,7 @@ public final class PartitionWindows implements AutoCloseable {
         schema = next;
         firstIndexByStream = firstIndexes;
         currentWindows = allWindows.toArray(KeyWindows[]::new);
-        snapshots = new WindowSnapshots(List.of(currentWindows), inputLog);
+        snapshots.followSchema(List.of(currentWindows));
         List<KeyWindows> withEarlierLayouts = Stream.concat(
                         allWindows.stream(), layoutsByStream.stream().flatMap(List::stream))
                 .distinct()
@@ -125,6 +136,15 @@ public final class PartitionWindows implements AutoCloseable {
                         .mapToInt(layout -> Objects.requireNonNull(indexByWindows.get(layout)))
                         .toArray())
                 .toArray(int[][]::new);
+    }
+
+    public WindowSnapshots getSnapshots() {
+        return snapshots;
+    }
+
+    /** Returns whether snapshots and probes may name whole records, which release 0.3.0 cannot read. */
+    boolean hasRecordFormats() {
+        return hasRecordFormats.getAsBoolean();
     }
 
     public RecentValues getRecentValues() {
@@ -327,7 +347,38 @@ public final class PartitionWindows implements AutoCloseable {
     /** Applies the stored window input that ends at {@code end}, whose key has been decoded, and returns its expiry time. */
     public long replayInput(byte[] array, int end, WindowOperation key, long logTime) {
         inputLog.addReplayedBytes(end - key.keyOffset);
-        return addToWindows(array, end, key, logTime);
+        key.isSuperseded = snapshots.isBeforeCompletePass();
+        long expiryTime = addToWindows(array, end, key, logTime);
+        key.isSuperseded = false;
+        return expiryTime;
+    }
+
+    /** Restores a chunk of a checkpoint, or returns false if it is one of window inputs. */
+    public boolean tryRestoreChunk(byte[] chunk, long logTime) {
+        ByteReader reader = new ByteReader(chunk);
+        switch (reader.readByte()) {
+            case WindowInputLog.RECENT_VALUES_CHUNK -> recentValues.restoreBlock(chunk, logTime);
+            case WindowInputLog.PASS_START_CHUNK -> snapshots.restorePassStart(reader);
+            case WindowInputLog.RECORDS_CHUNK -> restoreRecords(reader, logTime);
+            default -> {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void restoreRecords(ByteReader chunk, long logTime) {
+        inputLog.addReplayedBytes(chunk.getRemaining());
+        int streamId = chunk.readVarInt();
+        int keyIndex = chunk.readVarInt();
+        if (streamId >= layoutsByStream.size() || keyIndex >= getKeyNameCount(streamId)) {
+            throw new MalformedDataException(
+                    "window records have unknown stream=%s or keyIndex=%s".formatted(streamId, keyIndex));
+        }
+        if (!snapshots.isBeforeCompletePass()) {
+            new RecordSnapshots(getWindows(streamId, keyIndex).getColumns().getRecords())
+                    .restoreRecords(chunk, logTime);
+        }
     }
 
     private long addToWindows(byte[] array, int end, WindowOperation key, long logTime) {
@@ -363,6 +414,7 @@ public final class PartitionWindows implements AutoCloseable {
 
     /** See {@link WindowStore#setLogTime}. */
     public void setLogTime(long time) {
+        snapshots.requireRestored();
         rules.limitStartTimes(time);
         if (Math.abs(time - fillCheckTime) >= FILL_CHECK_INTERVAL_MILLIS) {
             fillCheckTime = time;
@@ -383,6 +435,7 @@ public final class PartitionWindows implements AutoCloseable {
 
     /** See {@link WindowStore#prepareReads}. */
     public void prepareReads(long logTime, long readTime) {
+        snapshots.requireRestored();
         for (KeyWindows keyWindows : currentWindows) {
             keyWindows.getColumns().getStore().prepareReads(logTime, readTime);
         }
@@ -428,8 +481,8 @@ public final class PartitionWindows implements AutoCloseable {
         if (key.index() == layoutIds.size()) {
             layoutIds.add(layouts.size());
             columns = entry.isInitial()
-                    ? ColumnStore.createEmpty(required, hashSeed)
-                    : ColumnStore.createEmpty(List.of(), hashSeed)
+                    ? ColumnStore.createEmpty(key, required, hashSeed)
+                    : ColumnStore.createEmpty(key, List.of(), hashSeed)
                             .createSuccessor(required, List.of(), countSources(key));
         } else {
             ColumnStore previous = layouts.get(layoutIds.get(key.index())).getColumns();

@@ -2,7 +2,7 @@ package com.nivaro.velocity.processor.aggregate;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.nivaro.velocity.processor.definition.AggregateFunction;
-import com.nivaro.velocity.processor.window.AggregateTable;
+import com.nivaro.velocity.processor.window.EntryCursor;
 import com.nivaro.velocity.processor.window.EntryRange;
 import com.nivaro.velocity.processor.window.WindowKey;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -15,6 +15,9 @@ import java.util.concurrent.TimeUnit;
  */
 final class Probe {
     static final int NO_COLUMN = -1;
+
+    /** From feature level 3: the entries of every column that is not replayed, for a key without a spilled section. */
+    static final int ALL_COLUMNS = 1 << 20;
 
     /** Replicas that were upgraded from different checkpoints of 0.1.0 can differ in a table's completion time. */
     private static final long COMPLETION_MARGIN_MILLIS = TimeUnit.HOURS.toMillis(1);
@@ -56,30 +59,28 @@ final class Probe {
 
     boolean hasValidIndexes(PartitionWindows windows) {
         return windowsIndex < windows.listCurrentWindows().size()
-                && column
-                        < windows.getWindows(windowsIndex)
-                                .getColumns()
-                                .getColumns()
-                                .size();
+                && (column < countColumns(windows) || (column == ALL_COLUMNS && windows.hasRecordFormats()));
     }
 
-    /** See {@link EntryRange#encodeEntries}. It replaces the content of {@code buffer}. */
+    /** See {@link EntryRange#encodeEntries}. It replaces the content of {@code buffer}, and divides no {@link #ALL_COLUMNS}. */
     EntryRange.Slice encodeEntries(PartitionWindows windows, long logTime, int maxCost, ByteWriter buffer) {
         buffer.clear();
-        KeyWindows keyWindows = windows.getWindows(windowsIndex);
-        ColumnStore columns = keyWindows.getColumns();
-        AggregateTable table = column == NO_COLUMN ? null : columns.prepareEntryTable(column, logTime);
-        if (table == null) {
-            return new EntryRange.Slice(range, 0, null);
+        long hash = windows.getWindows(windowsIndex).getColumns().getStore().hashKey(key, 0, key.length);
+        WindowKey windowKey = new WindowKey().wrap(hash, key, 0, key.length);
+        if (column != ALL_COLUMNS) {
+            return encodeColumn(windows, windowKey, column, logTime, maxCost, buffer);
         }
-        return range.encodeEntries(
-                table,
-                new WindowKey().wrap(columns.getStore().hashKey(key, 0, key.length), key, 0, key.length),
-                windows.getRules()
-                        .getReadableCutoff(
-                                keyWindows, columns.getColumns().get(column).window(), logTime),
-                maxCost,
-                buffer);
+        int cost = 0;
+        int firstIndex = windows.getWindows(windowsIndex)
+                .getColumns()
+                .listReplayedColumns()
+                .size();
+        for (int index = firstIndex; index < countColumns(windows); index++) {
+            cost += encodeColumn(windows, windowKey, index, logTime, Integer.MAX_VALUE, buffer)
+                    .cost();
+            buffer.writeByte(index);
+        }
+        return new EntryRange.Slice(range, cost, null);
     }
 
     void hashState(PartitionWindows windows, long logTime, ByteWriter buffer, HashStream64 hash) {
@@ -99,6 +100,26 @@ final class Probe {
         }
         encodeEntries(windows, logTime, Integer.MAX_VALUE, buffer);
         hash.putBytes(buffer.getArray(), 0, buffer.getSize());
+    }
+
+    private int countColumns(PartitionWindows windows) {
+        return windows.getWindows(windowsIndex).getColumns().getColumns().size();
+    }
+
+    private EntryRange.Slice encodeColumn(
+            PartitionWindows windows, WindowKey windowKey, int index, long logTime, int maxCost, ByteWriter buffer) {
+        if (index == NO_COLUMN) {
+            return new EntryRange.Slice(range, 0, null);
+        }
+        KeyWindows keyWindows = windows.getWindows(windowsIndex);
+        ColumnStore columns = keyWindows.getColumns();
+        long cutoff = windows.getRules()
+                .getReadableCutoff(keyWindows, columns.getColumns().get(index).window(), logTime);
+        try (EntryCursor entries = columns.openEntries(index, windowKey, cutoff, logTime)) {
+            return entries == null
+                    ? new EntryRange.Slice(range, 0, null)
+                    : range.encodeEntries(entries, cutoff, maxCost, buffer);
+        }
     }
 
     /** The numeric result of such a column can be an address. */

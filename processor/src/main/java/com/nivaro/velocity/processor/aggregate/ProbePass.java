@@ -3,8 +3,11 @@ package com.nivaro.velocity.processor.aggregate;
 import com.nivaro.velocity.processor.window.AggregateTable;
 import com.nivaro.velocity.processor.window.EntryRange;
 import com.nivaro.velocity.processor.window.KeyCursor;
+import com.nivaro.velocity.processor.window.WindowKey;
+import com.nivaro.velocity.processor.window.record.RecordCursor;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 
 /** Writes {@link Probe}s that cover all windows of this replica under one revision of the schema, in bounded batches. */
 final class ProbePass {
@@ -17,13 +20,14 @@ final class ProbePass {
     private final PartitionWindows windows;
     private final long revision;
     private final KeyCursor cursor;
+    private final RecordCursor recordCursor = new RecordCursor();
     private int windowsIndex;
     private boolean hasSkippedTable;
     private boolean hasWrittenChecksumProbe;
-    /** The keys of the sliding totals come first, because their entries move to a table of their column on expiry. */
+    /** The records and the keys of the sliding totals come first, because their entries can move to a table of their column. */
     private int column = Probe.NO_COLUMN;
-    /** The entries of the last key that its batch had no room for. */
-    private @Nullable Probe remainder;
+    /** What the last batch had no room for, of the last visited key. */
+    private final ArrayDeque<Probe> pendingProbes = new ArrayDeque<>();
 
     ProbePass(PartitionWindows windows, KeyCursor cursor) {
         this.windows = windows;
@@ -44,13 +48,9 @@ final class ProbePass {
     boolean writeBatch(long logTime, ByteWriter writer) {
         Batch batch = new Batch(logTime, writer);
         // Log time can have been set back since the previous batch.
-        if (remainder != null
-                && !Probe.isComparable(
-                        windows.getWindows(remainder.getWindowsIndex()).getColumns(), logTime)) {
-            hasSkippedTable = true;
-            remainder = null;
-        }
-        if (remainder != null && !batch.addProbe(remainder)) {
+        hasSkippedTable |= pendingProbes.removeIf(probe ->
+                !Probe.isComparable(windows.getWindows(probe.getWindowsIndex()).getColumns(), logTime));
+        if (!batch.addPendingProbes()) {
             return false;
         }
         for (; windowsIndex < windows.listCurrentWindows().size(); windowsIndex++) {
@@ -62,6 +62,7 @@ final class ProbePass {
                 return false;
             }
             hasWrittenChecksumProbe = false;
+            recordCursor.resetPosition();
             column = Probe.NO_COLUMN;
         }
         return true;
@@ -87,6 +88,16 @@ final class ProbePass {
                 hasWrittenChecksumProbe = true;
                 new Probe(windowsIndex, Probe.NO_COLUMN, new byte[0], EntryRange.ALL).write(writer);
             }
+            for (int count = 0; !recordCursor.isFinished(); count++) {
+                if (count == MAX_RECORD_COUNT) {
+                    return false;
+                }
+                columns.getRecords()
+                        .visitNextKeys(recordCursor, (key, isSpilled) -> queueProbes(columns, key, isSpilled));
+                if (!addPendingProbes()) {
+                    return false;
+                }
+            }
             KeyCursor.KeyVisitor visitor =
                     key -> addProbe(new Probe(windowsIndex, column, key.toByteArray(), EntryRange.ALL));
             if (column == Probe.NO_COLUMN && !columns.getStore().visitKeys(cursor, MAX_RECORD_COUNT, visitor)) {
@@ -101,12 +112,37 @@ final class ProbePass {
             return true;
         }
 
+        /** Returns whether the batch has room for another. */
+        boolean addPendingProbes() {
+            while (!pendingProbes.isEmpty()) {
+                if (!addProbe(pendingProbes.remove())) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
+        private void queueProbes(ColumnStore columns, WindowKey key, boolean hasSpilledSection) {
+            byte[] bytes = Arrays.copyOfRange(key.getArray(), key.getOffset(), key.getOffset() + key.getLength());
+            if (!hasSpilledSection && windows.hasRecordFormats()) {
+                pendingProbes.add(new Probe(windowsIndex, Probe.ALL_COLUMNS, bytes, EntryRange.ALL));
+                return;
+            }
+            for (int index = 0; index < columns.getColumns().size(); index++) {
+                if (columns.hasRows(index, key)) {
+                    pendingProbes.add(new Probe(windowsIndex, index, bytes, EntryRange.ALL));
+                }
+            }
+        }
+
         /** Adds the part of {@code probe} that fits, and returns whether the batch has room for another. */
         boolean addProbe(Probe probe) {
             EntryRange.Slice slice = probe.encodeEntries(windows, logTime, remainingEntryCost, entries);
             probe.withRange(slice.range()).write(writer);
             EntryRange remainingRange = slice.remainder();
-            remainder = remainingRange == null ? null : probe.withRange(remainingRange);
+            if (remainingRange != null) {
+                pendingProbes.addFirst(probe.withRange(remainingRange));
+            }
             remainingEntryCost -= slice.cost();
             remainingValueCount -=
                     windows.getWindows(windowsIndex).getColumns().getColumns().size();

@@ -16,7 +16,13 @@ public final class WindowInputLog implements AutoCloseable {
     public static final int BASE_TIME_MARK = 0;
 
     /** From feature level 3, the first byte of a chunk that is a block of {@link RecentValues}. */
-    public static final int RECENT_VALUES_CHUNK = 4;
+    static final int RECENT_VALUES_CHUNK = 4;
+
+    /** Likewise for the {@code var} stream, the {@code var} key index, and records of {@code RecordSnapshots}. */
+    static final int RECORDS_CHUNK = 5;
+
+    /** Likewise for the {@code var} number of a pass of {@link WindowSnapshots}. */
+    static final int PASS_START_CHUNK = 6;
 
     private static final int VERSION = 3;
     private static final byte[] CHUNK_HEADER = {VERSION};
@@ -121,7 +127,7 @@ public final class WindowInputLog implements AutoCloseable {
         return inputBytes;
     }
 
-    /** Counts an input of the restored checkpoint. */
+    /** Counts an input of the restored checkpoint, or a chunk of records. */
     public void addReplayedBytes(long byteCount) {
         totalBytes += byteCount;
     }

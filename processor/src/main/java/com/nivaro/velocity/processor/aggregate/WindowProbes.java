@@ -120,6 +120,9 @@ public final class WindowProbes implements StateDigest.WindowAccess {
     public boolean verifyNextPages() {
         List<KeyWindows> allWindows = windows.listCurrentWindows();
         verifiedIndex = (verifiedIndex + 1) % allWindows.size();
-        return allWindows.get(verifiedIndex).getColumns().getStore().verifyNextPages() && !cursor.hasDamagedKey();
+        ColumnStore columns = allWindows.get(verifiedIndex).getColumns();
+        return columns.getStore().verifyNextPages()
+                && !cursor.hasDamagedKey()
+                && !columns.getRecords().hasDamagedKey();
     }
 }

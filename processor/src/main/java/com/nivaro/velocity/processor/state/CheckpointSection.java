@@ -26,5 +26,9 @@ public record CheckpointSection(
             new CheckpointSection(
                     2,
                     (components, section) -> components.restoreGuard().writeRollback(section),
-                    (components, section) -> components.restoreGuard().restoreRollback(section)));
+                    (components, section) -> components.restoreGuard().restoreRollback(section)),
+            new CheckpointSection(
+                    3,
+                    (components, section) -> components.windows().getSnapshots().writeCheckpoint(section),
+                    (components, section) -> components.windows().getSnapshots().restoreCheckpoint(section)));
 }

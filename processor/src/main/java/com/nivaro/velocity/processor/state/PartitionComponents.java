@@ -26,7 +26,13 @@ public record PartitionComponents(
     public static PartitionComponents createEmpty(Schema schema, int partition, int partitionCount, long hashSeed) {
         StateDigest digest = new StateDigest();
         WindowInputLog inputLog = new WindowInputLog(digest);
-        PartitionWindows windows = new PartitionWindows(schema, partitionCount, hashSeed, inputLog);
+        PartitionLineage lineage = new PartitionLineage();
+        PartitionWindows windows = new PartitionWindows(
+                schema,
+                partitionCount,
+                hashSeed,
+                inputLog,
+                () -> lineage.getEpochs().isRecording());
         RecentRecords records = new RecentRecords(hashSeed, digest);
         ApplyProgress progress = new ApplyProgress();
         digest.setWindows(new WindowProbes(windows, progress::getLogTime));
@@ -41,7 +47,7 @@ public record PartitionComponents(
                 new OutcomeFeed(schema.getStreams().size(), records),
                 new KeyStateUpdates(),
                 new RestoreGuard(),
-                new PartitionLineage());
+                lineage);
     }
 
     public Schema getSchema() {

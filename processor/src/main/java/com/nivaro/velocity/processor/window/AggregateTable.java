@@ -5,11 +5,13 @@ import static com.nivaro.velocity.processor.window.tree.SortedEntries.getWord;
 
 import com.nivaro.velocity.processor.window.tree.BlockCache;
 import com.nivaro.velocity.processor.window.tree.Descriptor;
+import com.nivaro.velocity.processor.window.tree.Prefetcher;
 import com.nivaro.velocity.processor.window.tree.SlabAllocator;
 import com.nivaro.velocity.processor.window.tree.SortedEntries;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One function over one {@link TimeWindow}, for all keys of a key name. A key has entries in time order, and the
@@ -44,6 +46,18 @@ public abstract class AggregateTable implements AutoCloseable {
         entryLongs = layout.entryLongs();
         trees = new TreeTable(layout, window, allocator, blocks, this::releaseEntry);
         entries = trees.getEntries();
+    }
+
+    /** Loads the entries of these keys into the cache. Each step loads what the one before it has located, in all tables at once. */
+    public static void prefetchKeys(AggregateTable[] tables, int[] hashes, int hashCount, Prefetcher prefetcher) {
+        for (KeyTable.PrefetchStep step : KeyTable.PREFETCH_STEPS) {
+            for (AggregateTable table : tables) {
+                if (table.trees.getKeys().getKeyCount() > 0) {
+                    table.trees.prefetchKeys(step, hashes, hashCount, prefetcher);
+                }
+            }
+            prefetcher.drainQueue();
+        }
     }
 
     /** Adds a number, unless {@code time} has expired at {@code logTime}. Only a sum uses {@code high}. */
@@ -105,6 +119,24 @@ public abstract class AggregateTable implements AutoCloseable {
         allocator.close();
     }
 
+    /** Returns null unless the key has an entry after {@code cutoff}. The table must not change until the cursor is closed. */
+    public final @Nullable EntryCursor openEntries(WindowKey key, long cutoff) {
+        return trees.tryOpenKey(key, cutoff) ? new TreeCursor(this) : null;
+    }
+
+    public final TimeWindow getWindow() {
+        return window;
+    }
+
+    public final long getAllocatedBytes() {
+        return allocator.getAllocatedBytes();
+    }
+
+    /** Returns the earliest time at which the window can still be read while log time is {@code logTime}. */
+    public final long getRetentionTime(long logTime) {
+        return clock.getTime(logTime) - latenessMillis;
+    }
+
     public final TableClock getClock() {
         return clock;
     }
@@ -118,7 +150,7 @@ public abstract class AggregateTable implements AutoCloseable {
 
     /** Returns the time up to which entries may be freed at log time {@code asOf}. */
     final long getCutoff(long asOf) {
-        return window.getCutoff(clock.getTime(asOf) - latenessMillis);
+        return window.getCutoff(getRetentionTime(asOf));
     }
 
     boolean sweepSlice(long logTime) {

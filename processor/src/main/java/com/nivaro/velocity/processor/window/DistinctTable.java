@@ -4,10 +4,6 @@ import static com.nivaro.velocity.processor.window.tree.SortedEntries.NONE;
 import static com.nivaro.velocity.processor.window.tree.SortedEntries.getWord;
 
 import com.nivaro.velocity.processor.window.tree.SortedEntries;
-import com.nivaro.velocity.processor.window.tree.Words;
-import com.nivaro.velocity.protocol.codec.Hashes;
-import com.nivaro.velocity.protocol.codec.LittleEndian;
-import java.security.MessageDigest;
 
 /**
  * The number of distinct values, exact up to {@code cap + 1}. An entry is (latest bucket of the value, two longs of the
@@ -18,13 +14,10 @@ import java.security.MessageDigest;
 public final class DistinctTable extends AggregateTable {
     private static final int MAX_SCANNED_ENTRIES = 32;
 
-    /** A longer text is represented by 127 bits of its SHA-256 and a set sign bit, which is 0 in a shorter one. */
-    private static final int MAX_LITERAL_BYTES = 15;
-
     private final int cap;
     private final TreeTable indexes;
     private final SortedEntries index;
-    private final MessageDigest sha256;
+    private final TextWords textWords = new TextWords();
     private final long[] indexEntry = new long[3];
     private final long[] searchEntry = new long[3];
     private final long[] entryCount = new long[2];
@@ -35,7 +28,6 @@ public final class DistinctTable extends AggregateTable {
         this.cap = cap;
         indexes = new TreeTable(new SortedEntries.Layout(3, 2, false), window, allocator, blocks, _ -> {});
         index = indexes.getEntries();
-        sha256 = Hashes.createSha256();
     }
 
     @Override
@@ -46,15 +38,7 @@ public final class DistinctTable extends AggregateTable {
 
     @Override
     void loadText(byte[] array, int offset, int length) {
-        if (length <= MAX_LITERAL_BYTES) {
-            entry[1] = Words.readWord(array, offset, length);
-            entry[2] = Words.readWord(array, offset + Long.BYTES, length - Long.BYTES);
-        } else {
-            sha256.update(array, offset, length);
-            byte[] hash = sha256.digest();
-            entry[1] = LittleEndian.getLong(hash, 0);
-            entry[2] = LittleEndian.getLong(hash, Long.BYTES) | Long.MIN_VALUE;
-        }
+        textWords.encodeText(array, offset, length, entry, 1);
     }
 
     /** {@link #mergeEntry} does it, while the index is open. */

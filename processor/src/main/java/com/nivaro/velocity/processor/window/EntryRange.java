@@ -1,14 +1,12 @@
 package com.nivaro.velocity.processor.window;
 
-import static com.nivaro.velocity.processor.window.tree.SortedEntries.NONE;
-
 import com.nivaro.velocity.processor.window.tree.SortedEntries;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The entries of one key in an {@link AggregateTable}, from one sort key up to but excluding another. Immutable. */
+/** The entries of one key in one column, from one sort key up to but excluding another. Immutable. */
 public final class EntryRange {
     private static final long[] MIN_SORT_KEY = {Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE};
     private static final long[] MAX_SORT_KEY = {Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE};
@@ -50,37 +48,33 @@ public final class EntryRange {
      * Writes the first entries of this range whose time exceeds {@code cutoff}, until their cost reaches {@code maxCost}.
      * The bytes do not depend on how the table was built or restored.
      */
-    public Slice encodeEntries(AggregateTable table, WindowKey key, long cutoff, int maxCost, ByteWriter writer) {
-        if (!table.trees.tryOpenKey(key, cutoff)) {
-            return new Slice(this, 0, null);
-        }
+    public Slice encodeEntries(EntryCursor entries, long cutoff, int maxCost, ByteWriter writer) {
         long[] sortKey = MIN_SORT_KEY.clone();
+        sortKey[0] = cutoff + 1;
         int cost = 0;
-        EntryRange remainder = null;
-        long entry = start[0] > cutoff ? table.entries.findCeiling(start) : table.findFirstEntry(cutoff + 1);
-        for (; entry != NONE; entry = table.entries.findNext(entry)) {
-            table.entries.copySortKey(entry, sortKey);
-            if (Arrays.compare(sortKey, end) >= 0) {
+        for (boolean hasEntry = entries.trySeekEntry(start[0] > cutoff ? start : sortKey);
+                hasEntry;
+                hasEntry = entries.tryAdvance()) {
+            entries.copySortKey(sortKey);
+            if (sortKey[0] >= end[0] && Arrays.compare(sortKey, end) >= 0) {
                 break;
             }
             if (cost >= maxCost) {
-                remainder = new EntryRange(sortKey, Arrays.equals(end, MAX_SORT_KEY) ? computeEnd(table) : end);
-                break;
+                long[] remainderEnd = Arrays.equals(end, MAX_SORT_KEY) ? computeEnd(entries) : end;
+                return new Slice(new EntryRange(start, sortKey), cost, new EntryRange(sortKey, remainderEnd));
             }
             int previousSize = writer.getSize();
-            if (table.affectsResults(entry)) {
-                table.writeEntry(entry, writer);
-            }
+            entries.writeSignificantEntry(writer);
             cost += 1 + (writer.getSize() - previousSize) / BYTES_PER_COST_UNIT;
         }
-        table.trees.closeUnchanged();
-        return new Slice(remainder == null ? this : new EntryRange(start, sortKey), cost, remainder);
+        return new Slice(this, cost, null);
     }
 
-    /** Returns a sort key just above that of the open key's last entry. */
-    private static long[] computeEnd(AggregateTable table) {
+    /** Returns a sort key just above that of the last entry. */
+    private static long[] computeEnd(EntryCursor entries) {
         long[] sortKey = MIN_SORT_KEY.clone();
-        table.entries.copySortKey(table.findLastEntry(), sortKey);
+        entries.seekLastEntry();
+        entries.copySortKey(sortKey);
         SortedEntries.tryIncrementSortKey(sortKey);
         return sortKey;
     }

@@ -22,7 +22,7 @@ import com.nivaro.velocity.protocol.codec.MalformedDataException;
  */
 public final class FirstLastTable extends AggregateTable {
     /** In a snapshot, this bit of the time marks a backfilled event. */
-    private static final long BACKFILLED_TIME_BIT = Descriptor.MAX_TIME + 1;
+    public static final long BACKFILLED_TIME_BIT = Descriptor.MAX_TIME + 1;
 
     private final boolean isLast;
     private final boolean acceptsBackfill;

@@ -5,7 +5,6 @@ import static com.nivaro.velocity.processor.window.KeyBucket.encodeTag;
 import static com.nivaro.velocity.processor.window.KeyBucket.getId;
 import static com.nivaro.velocity.processor.window.KeyBucket.matchTags;
 import static com.nivaro.velocity.processor.window.KeyBucket.matchUsedSlots;
-import static com.nivaro.velocity.processor.window.RecordPool.NO_ID;
 import static com.nivaro.velocity.processor.window.SegmentDirectory.getPosition;
 import static java.lang.Integer.numberOfTrailingZeros;
 
@@ -17,12 +16,22 @@ import org.jspecify.annotations.Nullable;
  * Maps hashes to record ids by extendible hashing, so that growing or shrinking rehashes at most two segments of 64 KiB.
  * A tag's position selects the segment, and its mixed bits start linear probing among the segment's {@link KeyBucket}s.
  */
-final class KeyIndex {
+public final class KeyIndex {
+    public static final int NO_ID = RecordPool.NO_ID;
+
+    /** The keys are ordered by their positions, which are below this number. */
+    public static final long POSITION_COUNT = SegmentDirectory.POSITION_COUNT;
+
+    /** Compares a key with that of a record. */
+    public interface KeyMatcher {
+        boolean hasKey(int id, WindowKey key);
+    }
+
     private static final int MIN_SEGMENT_BYTES = 256;
     private static final int MAX_SEGMENT_BYTES = SlabAllocator.MAX_BLOCK_BYTES;
 
     private final SlabAllocator allocator;
-    private final RecordPool records;
+    private final KeyMatcher matcher;
 
     /** Has no segment while there is no key. */
     private final SegmentDirectory directory;
@@ -32,24 +41,24 @@ final class KeyIndex {
 
     private long keyCount;
 
-    KeyIndex(SlabAllocator allocator, RecordPool records) {
+    public KeyIndex(SlabAllocator allocator, KeyMatcher matcher) {
         this.allocator = allocator;
-        this.records = records;
+        this.matcher = matcher;
         directory = new SegmentDirectory(allocator);
     }
 
-    long getKeyCount() {
+    public long getKeyCount() {
         return keyCount;
     }
 
-    void prefetchBucket(int hash, Prefetcher prefetcher) {
+    public void prefetchBucket(int hash, Prefetcher prefetcher) {
         if (keyCount > 0) {
             prefetcher.queueWord(directory.getAddress(getPosition(encodeTag(hash))) + getHomeOffset(encodeTag(hash)));
         }
     }
 
-    /** Returns the id of a key, or {@link RecordPool#NO_ID}. A null {@code key} matches every record of the hash. */
-    int findKey(int hash, @Nullable WindowKey key) {
+    /** Returns the id of a key, or {@link #NO_ID}. A null {@code key} matches every record of the hash. */
+    public int findKey(int hash, @Nullable WindowKey key) {
         if (keyCount == 0) {
             return NO_ID;
         }
@@ -61,7 +70,7 @@ final class KeyIndex {
             long bucket = segment + offset;
             for (int slots = matchTags(bucket, tag); slots != 0; slots &= slots - 1) {
                 int id = getId(bucket, numberOfTrailingZeros(slots));
-                if (key == null || KeyRecord.hasKey(records.getAddress(id), key)) {
+                if (key == null || matcher.hasKey(id, key)) {
                     return id;
                 }
             }
@@ -73,7 +82,7 @@ final class KeyIndex {
         return NO_ID;
     }
 
-    void insertId(int hash, int id) {
+    public void insertId(int hash, int id) {
         if (keyCount == 0) {
             segmentBytes = MIN_SEGMENT_BYTES;
             directory.installSegment(0, 0, segmentBytes);
@@ -86,8 +95,8 @@ final class KeyIndex {
         claimSlot(tag, id);
     }
 
-    /** Replaces an id of the index, or removes it if {@code nextId} is {@link RecordPool#NO_ID}. */
-    void replaceId(int hash, int id, int nextId) {
+    /** Replaces an id of the index, or removes it if {@code nextId} is {@link #NO_ID}. */
+    public void replaceId(int hash, int id, int nextId) {
         int tag = encodeTag(hash);
         long position = getPosition(tag);
         long segment = directory.getAddress(position);
@@ -109,6 +118,54 @@ final class KeyIndex {
         }
     }
 
+    /** Writes the ids of all records of a hash to {@code ids}, as far as they fit, and returns their count. */
+    public int findIds(int hash, int[] ids) {
+        if (keyCount == 0) {
+            return 0;
+        }
+        int tag = encodeTag(hash);
+        long segment = directory.getAddress(getPosition(tag));
+        int homeOffset = getHomeOffset(tag);
+        int offset = homeOffset;
+        int count = 0;
+        boolean hasOverflow;
+        do {
+            for (int slots = matchTags(segment + offset, tag); slots != 0; slots &= slots - 1, count++) {
+                if (count < ids.length) {
+                    ids[count] = getId(segment + offset, numberOfTrailingZeros(slots));
+                }
+            }
+            hasOverflow = KeyBucket.hasOverflow(segment + offset);
+            offset = getNextOffset(offset);
+        } while (hasOverflow && offset != homeOffset);
+        return count;
+    }
+
+    /**
+     * Writes the tags from {@code position} up to {@link #getSegmentEnd}, and returns their count, which is at most {@link
+     * #getMaxKeysPerSegment}. A tag can replace its hash in every call.
+     */
+    public int copyTags(long position, int[] tags) {
+        int count = 0;
+        long segment = directory.getAddress(position);
+        for (long bucket = segment; keyCount > 0 && bucket < segment + segmentBytes; bucket += KeyBucket.BYTES) {
+            for (int slots = matchUsedSlots(bucket); slots != 0; slots &= slots - 1) {
+                tags[count] = KeyBucket.getTag(bucket, numberOfTrailingZeros(slots));
+                count += getPosition(tags[count]) >= position ? 1 : 0;
+            }
+        }
+        return count;
+    }
+
+    /** Returns the first position after the segment that has {@code position}. */
+    public long getSegmentEnd(long position) {
+        return directory.getFirstPosition(position) + directory.getPositionCount(position);
+    }
+
+    public int getMaxKeysPerSegment() {
+        return segmentBytes / KeyBucket.BYTES * KeyBucket.SLOT_COUNT * 3 / 4;
+    }
+
     private static boolean tryReplaceId(long bucket, int tag, int id, int nextId) {
         for (int slots = matchTags(bucket, tag); slots != 0; slots &= slots - 1) {
             if (getId(bucket, numberOfTrailingZeros(slots)) == id) {
@@ -117,10 +174,6 @@ final class KeyIndex {
             }
         }
         return false;
-    }
-
-    private int getMaxKeysPerSegment() {
-        return segmentBytes / KeyBucket.BYTES * KeyBucket.SLOT_COUNT * 3 / 4;
     }
 
     /** The keys of a segment share the high bits of their tags, so a multiplication moves the low bits up. */

@@ -42,7 +42,7 @@ final class KeyTable {
         this.blocks = blocks;
         recordBytes = KeyRecord.BYTES + contentBytes;
         records = new RecordPool(allocator, recordBytes);
-        index = new KeyIndex(allocator, records);
+        index = new KeyIndex(allocator, (id, key) -> KeyRecord.hasKey(records.getAddress(id), key));
     }
 
     long getKeyCount() {

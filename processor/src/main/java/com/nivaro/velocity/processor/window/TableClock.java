@@ -77,12 +77,12 @@ public final class TableClock {
     }
 
     /** Returns the time at which the table works while log time is {@code logTime}. */
-    long getTime(long logTime) {
+    public long getTime(long logTime) {
         return completionTime == 0 ? logTime : Math.max(logTime, completionTime);
     }
 
     /** Records an event, also one that has expired. */
-    void addEventTime(long time) {
+    public void addEventTime(long time) {
         if (time > latestEventTime) {
             if (time - latestEventTime > MIN_GAP_MILLIS) {
                 gapStart = latestEventTime;

@@ -25,4 +25,20 @@ public final class WindowKey {
         secondWord = readWord(keyArray, keyOffset + Long.BYTES, keyLength - Long.BYTES);
         return this;
     }
+
+    public byte[] getArray() {
+        return array;
+    }
+
+    public int getOffset() {
+        return offset;
+    }
+
+    public int getLength() {
+        return length;
+    }
+
+    public int getHash() {
+        return hash;
+    }
 }

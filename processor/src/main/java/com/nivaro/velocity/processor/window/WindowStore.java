@@ -27,6 +27,9 @@ public final class WindowStore implements AutoCloseable {
     /** The entries that an edge of a table passes in one step, which takes about 50 microseconds. */
     private static final int SLICE_ENTRY_COUNT = 1024;
 
+    /** Most aggregate tables are empty, so visiting each of them is the main cost of a sweep. */
+    private static final long TABLE_SWEEP_INTERVAL_MILLIS = 50;
+
     private final Hasher64 hasher;
     private final int columnCount;
     private final Prefetcher prefetcher = new Prefetcher();
@@ -35,6 +38,9 @@ public final class WindowStore implements AutoCloseable {
     private final int[] prefetchHashes = new int[MAX_PREFETCH_COUNT];
     private WindowTable[] tables;
     private AggregateTable[] otherTables;
+    private @Nullable KeyRecords records;
+    private long tableSweepTime = Long.MIN_VALUE / 2;
+    private boolean isTableSweepBehind;
     private int prefetchCount;
 
     private long logTime = Long.MIN_VALUE;
@@ -47,7 +53,7 @@ public final class WindowStore implements AutoCloseable {
         this(windows, List.of(), hashSeed);
     }
 
-    /** The store also prefetches, sweeps, measures and closes {@code aggregateTables}, which have the same keys. */
+    /** The store also sweeps, measures and closes {@code aggregateTables}, which have the same keys. */
     public WindowStore(List<WindowSpec> windows, List<AggregateTable> aggregateTables, long hashSeed) {
         otherTables = aggregateTables.toArray(AggregateTable[]::new);
         hasher = Hashing.polymurHash2_0(0, hashSeed);
@@ -60,6 +66,16 @@ public final class WindowStore implements AutoCloseable {
             firstColumn += windows.get(index).columnCount();
         }
         columnCount = firstColumn;
+    }
+
+    /** The store then also prefetches, sweeps, measures and closes these records. */
+    public void attachRecords(KeyRecords keyRecords) {
+        records = keyRecords;
+    }
+
+    /** Returns a queue that is empty between the calls of this store. */
+    public Prefetcher getPrefetcher() {
+        return prefetcher;
     }
 
     public int getColumnCount() {
@@ -200,10 +216,15 @@ public final class WindowStore implements AutoCloseable {
      */
     public boolean sweep(long logTime) {
         boolean isBehind = sweepWindows(logTime);
-        for (AggregateTable table : otherTables) {
-            isBehind |= table.sweepSlice(logTime);
+        if (isTableSweepBehind || Math.abs(logTime - tableSweepTime) >= TABLE_SWEEP_INTERVAL_MILLIS) {
+            tableSweepTime = logTime;
+            isTableSweepBehind = false;
+            for (AggregateTable table : otherTables) {
+                isTableSweepBehind |= table.sweepSlice(logTime);
+            }
         }
-        return isBehind;
+        isBehind |= records != null && records.sweepSlice(logTime);
+        return isBehind || isTableSweepBehind;
     }
 
     /** Announces {@code asOf}, and does all of the {@link #sweep} that a read at that time would otherwise do. */
@@ -251,7 +272,7 @@ public final class WindowStore implements AutoCloseable {
 
     /** Returns the number of keys in the window that has the most, including expired keys not yet swept. */
     public long getKeyCount() {
-        long keyCount = 0;
+        long keyCount = records == null ? 0 : records.getKeyCount();
         for (WindowTable table : tables) {
             keyCount = Math.max(keyCount, table.getKeyCount());
         }
@@ -265,12 +286,11 @@ public final class WindowStore implements AutoCloseable {
     public double getFillRatio() {
         return listKeyTables().stream()
                 .mapToDouble(keys -> keys.getRecords().getFillRatio())
-                .max()
-                .orElse(0);
+                .reduce(records == null ? 0 : records.getFillRatio(), Math::max);
     }
 
     public long getAllocatedBytes() {
-        long allocatedBytes = 0;
+        long allocatedBytes = records == null ? 0 : records.getAllocatedBytes();
         for (WindowTable table : tables) {
             allocatedBytes += table.getAllocatedBytes();
         }
@@ -283,6 +303,9 @@ public final class WindowStore implements AutoCloseable {
     @Override
     public void close() {
         isClosed = true;
+        if (records != null) {
+            records.close();
+        }
         for (WindowTable table : tables) {
             table.close();
         }
@@ -314,11 +337,8 @@ public final class WindowStore implements AutoCloseable {
     }
 
     private void beginAccess(long hash, byte[] array, int offset, int length) {
-        requireOpen();
         key.wrap(hash, array, offset, length);
-        if (prefetchCount > 0) {
-            loadAnnouncedKeys();
-        }
+        beginAccess();
     }
 
     /** Each step loads what the one before it has located, for all tables at once. */
@@ -330,12 +350,20 @@ public final class WindowStore implements AutoCloseable {
                     keys.prefetchKeys(step, prefetchHashes, prefetchCount, prefetcher);
                 }
             }
-            for (AggregateTable table : otherTables) {
-                table.trees.prefetchKeys(step, prefetchHashes, prefetchCount, prefetcher);
-            }
             prefetcher.drainQueue();
         }
+        if (records != null) {
+            records.prefetchKeys(prefetchHashes, prefetchCount, prefetcher);
+        }
         prefetchCount = 0;
+    }
+
+    /** Must precede an access to the records: it checks that the store is open, and loads the announced keys. */
+    public void beginAccess() {
+        requireOpen();
+        if (prefetchCount > 0) {
+            loadAnnouncedKeys();
+        }
     }
 
     /** Access to freed memory would crash the process instead of throwing. */

@@ -37,7 +37,7 @@ class RecentValuesTest {
 
     private final Random random = new Random(1);
     private final WindowInputLog inputLog = new WindowInputLog(new StateDigest());
-    private final PartitionWindows windows = new PartitionWindows(SCHEMA, 1, 1, inputLog);
+    private final PartitionWindows windows = new PartitionWindows(SCHEMA, 1, 1, inputLog, () -> true);
     private final RecentValues recent = windows.getRecentValues();
     private final List<Answer> answers = new ArrayList<>();
     private long time = START_TIME;

@@ -21,7 +21,7 @@ public final class BlockCache {
     }
 
     /** Returns the handle of a block with undefined content. */
-    long allocateBlock(int byteCount) {
+    public long allocateBlock(int byteCount) {
         int sizeClass = SlabAllocator.getSizeClass(byteCount);
         if (handleCounts[sizeClass] == 0) {
             return slabs.allocateBlock(byteCount);

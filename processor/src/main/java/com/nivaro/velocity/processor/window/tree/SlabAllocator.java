@@ -27,8 +27,12 @@ public final class SlabAllocator implements AutoCloseable {
     private static final int ALIGNMENT_BITS = 4;
     private static final int ADDRESS_BITS = 48;
     private static final int SLAB_INDEX_SHIFT = ADDRESS_BITS - ALIGNMENT_BITS;
-    private static final int MAX_SLAB_COUNT = 1 << (Long.SIZE - SLAB_INDEX_SHIFT);
+    private static final int MAX_SLAB_COUNT = (1 << (Long.SIZE - SLAB_INDEX_SHIFT)) - 1;
     private static final int MIN_SLAB_BYTES = 1024;
+    private static final int ID_OFFSET_BITS = Integer.numberOfTrailingZeros(MAX_BLOCK_BYTES) - ALIGNMENT_BITS;
+
+    /** More than the slabs of the small chunks, and one for each size class. */
+    private static final int MIN_EXCESS_SLAB_INDEX = 256;
 
     private final List<Slab> slabs = new ArrayList<>();
     private final BitSet mappedSlabs = new BitSet(0);
@@ -40,6 +44,7 @@ public final class SlabAllocator implements AutoCloseable {
     /** Per size class, the last result of {@link #selectSlab} while it has a free block. */
     private final @Nullable Slab[] currentSlabs = new Slab[SIZE_CLASS_COUNT];
 
+    private long[] addressBySlab = {};
     private long allocatedBytes;
     private long usedBytes;
 
@@ -78,7 +83,7 @@ public final class SlabAllocator implements AutoCloseable {
     }
 
     /** Returns the usable size of a block that was requested with {@code byteCount}. */
-    static int roundBlockBytes(int byteCount) {
+    public static int roundBlockBytes(int byteCount) {
         return ((byteCount - 1) | ((1 << getStepBits(byteCount)) - 1)) + 1;
     }
 
@@ -120,6 +125,31 @@ public final class SlabAllocator implements AutoCloseable {
         }
     }
 
+    /** Returns the id of a block, which is not 0: {@code | index of its slab + 1: 20 | offset in the slab / 16: 12 |}. */
+    public int getId(long handle) {
+        int slabIndex = (int) (handle >>> SLAB_INDEX_SHIFT);
+        int offset = (int) (getAddress(handle) - addressBySlab[slabIndex]);
+        return (slabIndex + 1) << ID_OFFSET_BITS | offset >>> ALIGNMENT_BITS;
+    }
+
+    public long getAddressOfId(int id) {
+        return addressBySlab[getSlabIndex(id)] + ((long) (id & ((1 << ID_OFFSET_BITS) - 1)) << ALIGNMENT_BITS);
+    }
+
+    public long getHandle(int id) {
+        return (long) getSlabIndex(id) << SLAB_INDEX_SHIFT | getAddressOfId(id) >>> ALIGNMENT_BITS;
+    }
+
+    /** Returns whether a block should be replaced by a new one, so that chunks become empty. */
+    public boolean isExcess(int id) {
+        return getSlabIndex(id) > MIN_EXCESS_SLAB_INDEX + (usedBytes + usedBytes / 4) / MAX_BLOCK_BYTES;
+    }
+
+    /** Returns the fraction of all possible slabs that the blocks would fill. */
+    public double getFillRatio() {
+        return (double) usedBytes / MAX_BLOCK_BYTES / MAX_SLAB_COUNT;
+    }
+
     public long getAllocatedBytes() {
         return allocatedBytes;
     }
@@ -134,6 +164,10 @@ public final class SlabAllocator implements AutoCloseable {
         while (!mappedSlabs.isEmpty()) {
             freeChunk(getChunk(slabs.get(mappedSlabs.length() - 1)));
         }
+    }
+
+    private static int getSlabIndex(int id) {
+        return (id >>> ID_OFFSET_BITS) - 1;
     }
 
     private static int getStepBits(int byteCount) {
@@ -196,6 +230,10 @@ public final class SlabAllocator implements AutoCloseable {
                         slab.index,
                         slab.address));
             }
+            if (index == addressBySlab.length) {
+                addressBySlab = Arrays.copyOf(addressBySlab, 2 * index + 1);
+            }
+            addressBySlab[index] = slab.address;
             chunk.slabs.add(slab);
             mappedSlabs.set(index);
             emptySlabs.set(index);

@@ -35,6 +35,7 @@ public final class SortedEntries {
     private long[] detachedNodes = {};
     private int detachedCount;
     private long root;
+    private long foundLeafEnd;
 
     /** {@code entryReleaser} gets the address of every entry that is replaced or removed. */
     public SortedEntries(Layout layout, BlockCache blocks, LongConsumer entryReleaser) {
@@ -81,6 +82,7 @@ public final class SortedEntries {
                 return NONE;
             }
             if (isLeaf(node)) {
+                foundLeafEnd = nodes.getRecord(node, getCount(node));
                 return nodes.getRecord(node, index);
             }
             node = nodes.getChild(node, index);
@@ -88,8 +90,12 @@ public final class SortedEntries {
         return NONE;
     }
 
-    /** Returns the entry after {@code entry}, or {@link #NONE}. */
+    /** Returns the entry after the last result of this method or of {@link #findCeiling}, or {@link #NONE}. */
     public long findNext(long entry) {
+        long next = entry + (long) entryLongs * Long.BYTES;
+        if (next < foundLeafEnd) {
+            return next;
+        }
         copySortKey(entry, searchKey);
         return tryIncrementSortKey(searchKey) ? findCeiling(searchKey) : NONE;
     }

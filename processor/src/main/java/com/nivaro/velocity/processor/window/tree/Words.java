@@ -26,6 +26,17 @@ public final class Words {
         return word;
     }
 
+    /** Returns whether the memory at {@code address} starts with these bytes. It reads up to the end of their last word. */
+    public static boolean matchesBytes(long address, byte[] array, int offset, int length) {
+        long difference = 0;
+        int index = 0;
+        for (; index + Long.BYTES <= length; index += Long.BYTES) {
+            difference |= getLong(address + index) ^ LittleEndian.getLong(array, offset + index);
+        }
+        long lastWord = getLong(address + index) & ~(-1L << (length - index) * Byte.SIZE);
+        return (difference | (lastWord ^ readWord(array, offset + index, length - index))) == 0;
+    }
+
     /** Copies bytes to a new block and returns its handle. */
     public static long createBlock(byte[] array, int offset, int length, BlockCache blocks) {
         long handle = blocks.allocateBlock(length);

@@ -1,0 +1,100 @@
+package com.nivaro.velocity.processor.aggregate;
+
+import com.nivaro.velocity.processor.format.SizePrefix;
+import com.nivaro.velocity.processor.window.AggregateTable;
+import com.nivaro.velocity.processor.window.SnapshotCursor;
+import com.nivaro.velocity.processor.window.WindowKey;
+import com.nivaro.velocity.processor.window.record.RecordCursor;
+import com.nivaro.velocity.processor.window.record.RecordSnapshots;
+import com.nivaro.velocity.processor.window.record.RecordStore;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.List;
+
+/**
+ * The part of a pass of {@link WindowSnapshots} that covers one key name. The records come before the tables, because
+ * entries only ever move from the former to the latter.
+ */
+final class KeySnapshot {
+    /** A chunk of records ends with the record that takes it to this size. */
+    private static final int RECORD_CHUNK_BYTES = 16 << 10;
+
+    /** The work of such a chunk, in steps of one key. */
+    private static final int STEPS_PER_RECORD_CHUNK = 16;
+
+    private final KeyWindows windows;
+    private final RecordStore records;
+    private final boolean copiesRecords;
+    private final RecordCursor recordCursor = new RecordCursor();
+    private final List<AggregateTable> tables;
+    private int tableIndex;
+    private SnapshotCursor tableCursor;
+
+    /** Unless it {@code copiesRecords}, it writes their entries column by column, which every release can read. */
+    KeySnapshot(KeyWindows windows, boolean copiesRecords) {
+        this.windows = windows;
+        this.copiesRecords = copiesRecords;
+        records = windows.getColumns().getRecords();
+        tables = windows.getColumns().getTables();
+        tableCursor = new SnapshotCursor(tables.getFirst());
+    }
+
+    boolean isFinished() {
+        return tableIndex == tables.size();
+    }
+
+    /** Does one step of an unfinished pass, and returns for how many further steps it counts. */
+    int writeStep(long logTime, WindowInputLog inputLog, ByteWriter buffer) {
+        buffer.clear();
+        if (recordCursor.isFinished()) {
+            writeTableSlice(logTime, buffer);
+        } else if (copiesRecords) {
+            writeRecordChunk(logTime, inputLog, buffer);
+            return STEPS_PER_RECORD_CHUNK - 1;
+        } else {
+            records.visitNextKeys(recordCursor, (key, _) -> writeColumns(key, logTime, buffer));
+        }
+        if (!buffer.isEmpty()) {
+            inputLog.addInput(buffer.getArray(), 0, buffer.getSize(), logTime + 1);
+        }
+        return 0;
+    }
+
+    private void writeRecordChunk(long logTime, WindowInputLog inputLog, ByteWriter chunk) {
+        int headerBytes = chunk.writeByte(WindowInputLog.RECORDS_CHUNK)
+                .writeVarLong(windows.getDefinition().streamId())
+                .writeVarLong(windows.getDefinition().index())
+                .getSize();
+        new RecordSnapshots(records).writeRecords(recordCursor, logTime, RECORD_CHUNK_BYTES, chunk);
+        if (chunk.getSize() > headerBytes) {
+            inputLog.addChunk(chunk, logTime + 1);
+            inputLog.addReplayedBytes(chunk.getSize());
+        }
+    }
+
+    private void writeColumns(WindowKey key, long logTime, ByteWriter inputs) {
+        for (int index = 0; index < tables.size(); index++) {
+            int prefixOffset = windows.beginInput(KeyWindows.KIND_SNAPSHOT, inputs);
+            int entriesOffset = inputs.writeBytes(key.getArray(), key.getOffset(), key.getLength())
+                    .writeVarLong(index)
+                    .getSize();
+            records.writeEntries(windows.getColumns().getRecordColumn(index), key, logTime, inputs);
+            if (inputs.getSize() == entriesOffset) {
+                inputs.truncate(prefixOffset);
+            } else {
+                SizePrefix.endContent(inputs, prefixOffset);
+            }
+        }
+    }
+
+    private void writeTableSlice(long logTime, ByteWriter input) {
+        int prefixOffset = windows.beginInput(KeyWindows.KIND_SNAPSHOT, input);
+        if (tableCursor.writeSlice(tableIndex, logTime, input)) {
+            SizePrefix.endContent(input, prefixOffset);
+        } else {
+            input.clear();
+        }
+        if (tableCursor.isFinished() && ++tableIndex < tables.size()) {
+            tableCursor = new SnapshotCursor(tables.get(tableIndex));
+        }
+    }
+}

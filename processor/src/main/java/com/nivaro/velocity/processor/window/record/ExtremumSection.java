@@ -1,0 +1,58 @@
+package com.nivaro.velocity.processor.window.record;
+
+import com.nivaro.velocity.processor.window.ExtremumTable;
+import com.nivaro.velocity.processor.window.TimeWindow;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+
+/** The entries of one {@link ExtremumTable}: a row is (bucket, value), and is more extreme than every later one. */
+public final class ExtremumSection extends Section {
+    private static final int MAX_ROW_COUNT = 256;
+    private static final int VALUE_CELL = 1;
+
+    private final boolean isMaximum;
+
+    public ExtremumSection(int id, TimeWindow window, boolean isMaximum) {
+        super(id, window, getBucketUnitMillis(window), 1, MAX_ROW_COUNT);
+        this.isMaximum = isMaximum;
+    }
+
+    @Override
+    boolean tryMergeRow(Rows rows, long rowTime, boolean isSnapshot) {
+        long value = columns[0].low;
+        int row = rows.findRowAfter(rowTime - 1);
+        if (row < rows.getRowCount() && dominates(rows.getCell(row, VALUE_CELL), value)) {
+            return true;
+        }
+        int endRow = row < rows.getRowCount() && rows.getTime(row) == rowTime ? row + 1 : row;
+        while (row > 0 && dominates(value, rows.getCell(row - 1, VALUE_CELL))) {
+            row--;
+        }
+        cells[Rows.TIME_CELL] = rowTime;
+        cells[VALUE_CELL] = value;
+        rows.replaceRows(row, endRow, cells);
+        return true;
+    }
+
+    @Override
+    void computeResult(Rows rows, int firstRow, RecordColumn column, long[] results) {
+        results[column.resultIndex] = rows.getCell(firstRow, VALUE_CELL);
+        results[column.resultIndex + 1] = 1;
+    }
+
+    @Override
+    void writeEntry(Rows rows, int row, RecordColumn column, ByteWriter snapshot) {
+        snapshot.writeVarLong(getEntryTime(rows, row)).writeSignedVarLong(rows.getCell(row, VALUE_CELL));
+    }
+
+    @Override
+    long readEntry(RecordColumn column, ByteReader snapshot) {
+        long time = snapshot.readVarLong();
+        column.low = snapshot.readSignedVarLong();
+        return time;
+    }
+
+    private boolean dominates(long value, long other) {
+        return isMaximum ? value >= other : value <= other;
+    }
+}

@@ -1,0 +1,144 @@
+package com.nivaro.velocity.processor.window.record;
+
+import com.nivaro.velocity.processor.window.FirstLastTable;
+import com.nivaro.velocity.processor.window.TimeWindow;
+import com.nivaro.velocity.processor.window.record.RecordColumn.ValueKind;
+import com.nivaro.velocity.processor.window.tree.Words;
+import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+
+/**
+ * The entries of {@link FirstLastTable}s that select the same events. A row has the time of its event and the value of each
+ * column. If the section accepts a backfill, the last cell is 1 for a backfilled event.
+ */
+public final class FirstLastSection extends Section {
+    private static final int MAX_ROW_COUNT = 256;
+
+    /** A longer text spills the section. */
+    private static final int TEXT_CELL_COUNT = 4;
+
+    private final boolean isLast;
+    private final boolean acceptsBackfill;
+    private final ByteReader textReader = new ByteReader();
+
+    public FirstLastSection(int id, TimeWindow window, boolean isLast, boolean acceptsBackfill, int valueCellCount) {
+        super(id, window, 1, valueCellCount + (acceptsBackfill ? 1 : 0), MAX_ROW_COUNT);
+        this.isLast = isLast;
+        this.acceptsBackfill = acceptsBackfill;
+    }
+
+    public static int countCells(ValueKind kind) {
+        return kind == ValueKind.TEXT ? TEXT_CELL_COUNT : 1;
+    }
+
+    @Override
+    int countCells(RecordColumn column) {
+        return countCells(column.kind);
+    }
+
+    @Override
+    long computeRowTime(long eventTime) {
+        return eventTime;
+    }
+
+    @Override
+    boolean tryMergeRow(Rows rows, long time, boolean isSnapshot) {
+        long bucketStart = isLast ? 0 : window.getBucketStart(time);
+        int row = isLast ? 0 : rows.findRowAfter(bucketStart - 1);
+        boolean hasRow =
+                row < rows.getRowCount() && (isLast || window.getBucketStart(rows.getTime(row)) == bucketStart);
+        boolean isBackfilled = acceptsBackfill && columns[0].isBackfilled;
+        if (hasRow) {
+            long storedTime = rows.getTime(row);
+            boolean followsStored = !isBackfilled || isBackfilled(rows, row);
+            if (time == storedTime ? isLast != followsStored && !isSnapshot : isLast != (time > storedTime)) {
+                return true;
+            }
+        }
+        cells[Rows.TIME_CELL] = time;
+        if (isSnapshot) {
+            // The snapshots of the other columns replace their cells, if these are of another event.
+            for (int cell = 1; cell < cellCount; cell++) {
+                cells[cell] = hasRow ? rows.getCell(row, cell) : 0;
+            }
+        }
+        for (RecordColumn column : columns) {
+            if (column.isStaged && !tryLoadCells(column, time)) {
+                return false;
+            }
+        }
+        if (acceptsBackfill) {
+            cells[cellCount - 1] = isBackfilled ? 1 : 0;
+        }
+        rows.replaceRows(row, hasRow ? row + 1 : row, cells);
+        return true;
+    }
+
+    @Override
+    void computeResult(Rows rows, int firstRow, RecordColumn column, long[] results) {
+        results[column.resultIndex + 1] = 1;
+        if (column.kind == ValueKind.TEXT) {
+            ByteWriter text = ((FirstLastTable) column.table).getResultText();
+            text.clear();
+            writeText(rows, firstRow, column, text);
+        } else {
+            results[column.resultIndex] = getNumber(rows, firstRow, column);
+        }
+    }
+
+    @Override
+    void writeEntry(Rows rows, int row, RecordColumn column, ByteWriter snapshot) {
+        snapshot.writeVarLong(rows.getTime(row) | (isBackfilled(rows, row) ? FirstLastTable.BACKFILLED_TIME_BIT : 0));
+        if (column.kind == ValueKind.TEXT) {
+            writeText(rows, row, column, snapshot);
+        } else {
+            snapshot.writeSignedVarLong(getNumber(rows, row, column));
+        }
+    }
+
+    @Override
+    long readEntry(RecordColumn column, ByteReader snapshot) {
+        long encodedTime = snapshot.readVarLong();
+        column.isBackfilled = acceptsBackfill && (encodedTime & FirstLastTable.BACKFILLED_TIME_BIT) != 0;
+        if (column.kind == ValueKind.TEXT) {
+            int offset = snapshot.getOffset();
+            PackedText.validate(snapshot);
+            column.text.wrap(snapshot.getArray(), offset, snapshot.getOffset() - offset);
+        } else {
+            column.low = snapshot.readSignedVarLong();
+        }
+        return column.isBackfilled ? encodedTime & ~FirstLastTable.BACKFILLED_TIME_BIT : encodedTime;
+    }
+
+    private boolean isBackfilled(Rows rows, int row) {
+        return acceptsBackfill && rows.getCell(row, cellCount - 1) != 0;
+    }
+
+    private boolean tryLoadCells(RecordColumn column, long time) {
+        if (column.kind != ValueKind.TEXT) {
+            cells[column.cell] = column.low - (column.kind == ValueKind.TIME ? time : 0);
+            return true;
+        }
+        ByteReader text = column.text;
+        for (int word = 0; word < TEXT_CELL_COUNT; word++) {
+            int start = word * Long.BYTES;
+            cells[column.cell + word] =
+                    Words.readWord(text.getArray(), text.getOffset() + start, text.getRemaining() - start);
+        }
+        return text.getRemaining() <= TEXT_CELL_COUNT * Long.BYTES;
+    }
+
+    private static long getNumber(Rows rows, int row, RecordColumn column) {
+        return rows.getCell(row, column.cell) + (column.kind == ValueKind.TIME ? rows.getTime(row) : 0);
+    }
+
+    private void writeText(Rows rows, int row, RecordColumn column, ByteWriter writer) {
+        int start = writer.getSize();
+        for (int word = 0; word < TEXT_CELL_COUNT; word++) {
+            writer.writeLong(rows.getCell(row, column.cell + word));
+        }
+        PackedText.skip(textReader.wrap(writer.getArray(), start, TEXT_CELL_COUNT * Long.BYTES));
+        writer.truncate(textReader.getOffset());
+    }
+}

@@ -1,0 +1,169 @@
+package com.nivaro.velocity.processor.window.record;
+
+import com.nivaro.velocity.processor.format.SizePrefix;
+import com.nivaro.velocity.processor.memory.RawMemory;
+import com.nivaro.velocity.processor.window.WindowKey;
+import com.nivaro.velocity.processor.window.WindowStore;
+import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * Copies the records of a {@link RecordStore} to and from a snapshot: each is its sized key and its sized content. A
+ * restored record overrides whatever earlier events contributed. The entries of a spilled section are not part of it, so a
+ * pass over the tables must follow the one over the records.
+ */
+public final class RecordSnapshots {
+    private static final int GROUP_SIZE = WindowStore.MAX_PREFETCH_COUNT;
+
+    /** Four fields, each with its length. */
+    private static final int MAX_KEY_BYTES = 4 * (Limits.MAX_KEY_BYTES + 2);
+
+    private final RecordStore store;
+    private final OpenRecord record;
+    private final Rows rows;
+
+    public RecordSnapshots(RecordStore store) {
+        this.store = store;
+        record = store.record;
+        rows = store.rows;
+    }
+
+    /** Continues an unfinished pass until {@code snapshot} has {@code endSize} bytes. It also frees what has expired. */
+    public void writeRecords(RecordCursor cursor, long logTime, int endSize, ByteWriter snapshot) {
+        RecordCursor.Visitor visitor = (hash, id) -> writeRecord(hash, id, logTime, snapshot);
+        // An expired record adds no bytes.
+        for (int remainingSteps = (endSize - snapshot.getSize()) / Long.BYTES;
+                remainingSteps >= 0 && snapshot.getSize() < endSize && !cursor.isFinished();
+                remainingSteps--) {
+            cursor.visitNextRecords(store.table, store.prefetcher, visitor);
+        }
+    }
+
+    /** Consumes the output of {@link #writeRecords}, which may be damaged. */
+    public void restoreRecords(ByteReader snapshot, long logTime) {
+        WindowKey[] keys = new WindowKey[GROUP_SIZE];
+        Arrays.setAll(keys, _ -> new WindowKey());
+        int[] hashes = new int[GROUP_SIZE];
+        int[] contentOffsets = new int[GROUP_SIZE];
+        int[] contentLengths = new int[GROUP_SIZE];
+        byte[] array = snapshot.getArray();
+        try (OpenRecord copy = new OpenRecord(store.table)) {
+            Rows copiedRows = new Rows(copy);
+            while (snapshot.hasRemaining()) {
+                int count = 0;
+                for (; count < GROUP_SIZE && snapshot.hasRemaining(); count++) {
+                    int keyLength = readLength(snapshot, MAX_KEY_BYTES);
+                    int keyOffset = snapshot.skipBytes(keyLength);
+                    hashes[count] = keys[count]
+                            .wrap(store.hasher.hashKey(array, keyOffset, keyLength), array, keyOffset, keyLength)
+                            .getHash();
+                    contentLengths[count] = readLength(snapshot, RecordTable.MAX_RECORD_BYTES - 2 * MAX_KEY_BYTES);
+                    contentOffsets[count] = snapshot.skipBytes(contentLengths[count]);
+                }
+                store.table.prefetchRecords(hashes, count, store.prefetcher, hashes);
+                store.table.prefetchPrefixes(keys, count, hashes, store.prefetcher);
+                for (int index = 0; index < count; index++) {
+                    copy.openCopy(array, contentOffsets[index], contentLengths[index]);
+                    restoreRecord(keys[index], copy, copiedRows, logTime);
+                }
+            }
+        }
+    }
+
+    private static int readLength(ByteReader snapshot, int maxLength) {
+        int length = snapshot.readVarInt();
+        if (length == 0 || length > maxLength) {
+            throw new MalformedDataException("window record has a part of length=%s".formatted(length));
+        }
+        return length;
+    }
+
+    private void writeRecord(int hash, int id, long logTime, ByteWriter snapshot) {
+        record.openId(hash, id);
+        store.expireSections(logTime);
+        int length = record.getLength() - record.getContentOffset();
+        if (length > 0) {
+            int prefixOffset = SizePrefix.beginContent(snapshot);
+            store.table.writeKey(record.getAddress(), snapshot);
+            SizePrefix.endContent(snapshot, prefixOffset);
+            int offset = snapshot.writeVarLong(length).reserveBytes(length);
+            RawMemory.getBytes(record.getAddress() + record.getContentOffset(), snapshot.getArray(), offset, length);
+        }
+        record.storeChanges();
+    }
+
+    private void restoreRecord(WindowKey key, OpenRecord copy, Rows copiedRows, long logTime) {
+        boolean hasSpilledSection = validateSections(copy, copiedRows);
+        record.openOrCreateKey(key);
+        int previousLength = record.getLength() - record.getContentOffset();
+        if (previousLength > 0 && (hasSpilledSection || record.hasSpilledSection())) {
+            mergeSections(key, copy, copiedRows, logTime);
+        } else {
+            countStoredBytes(-1);
+            int length = copy.getLength() - copy.getContentOffset();
+            record.resizeRange(record.getLength(), length - previousLength);
+            RawMemory.copyBytes(
+                    copy.getAddress() + copy.getContentOffset(),
+                    record.getAddress() + record.getContentOffset(),
+                    length);
+            record.setHasSpilledSection(hasSpilledSection);
+            countStoredBytes(1);
+        }
+        record.storeChanges();
+    }
+
+    /** Returns whether any section is spilled. */
+    private boolean validateSections(OpenRecord copy, Rows copiedRows) {
+        boolean hasSpilledSection = false;
+        int previousId = -1;
+        for (int offset = copy.getContentOffset(); offset < copy.getLength(); offset = copiedRows.getEndOffset()) {
+            int remainingBytes = copy.getLength() - offset;
+            int id = remainingBytes < Rows.FIXED_HEADER_BYTES ? -1 : Rows.getSectionId(copy.getAddress() + offset);
+            Section section = id > previousId ? store.findSection(id) : null;
+            boolean hasHeader = section != null && section.headerBytes <= remainingBytes;
+            if (section != null && hasHeader) {
+                copiedRows.openSection(section, offset);
+            }
+            if (!hasHeader || !copiedRows.hasValidWidths() || copiedRows.getLength() > remainingBytes) {
+                throw new MalformedDataException("window record has an invalid section with id=%s".formatted(id));
+            }
+            hasSpilledSection |= copiedRows.isSpilled();
+            previousId = id;
+        }
+        return hasSpilledSection;
+    }
+
+    private void countStoredBytes(int sign) {
+        for (int offset = record.getContentOffset(); offset < record.getLength(); offset = rows.getEndOffset()) {
+            Section section = store.openSection(offset);
+            section.storedBytes += (long) sign * rows.getLength();
+        }
+    }
+
+    /** Keeps the entries that the copy lacks because its section is spilled, and overrides those that are in tables here. */
+    private void mergeSections(WindowKey key, OpenRecord copy, Rows copiedRows, long logTime) {
+        ByteWriter entries = new ByteWriter();
+        for (int offset = copy.getContentOffset(); offset < copy.getLength(); offset = copiedRows.getEndOffset()) {
+            Section section = Objects.requireNonNull(store.findSection(Rows.getSectionId(copy.getAddress() + offset)));
+            copiedRows.openSection(section, offset);
+            if (section.columns.length == 0) {
+                continue;
+            }
+            int previousLength = store.openSectionForChange(section, record.getContentOffset());
+            if (copiedRows.isSpilled()) {
+                section.spillRows(rows, key, copiedRows.getLatestTime(), logTime, store.buffer);
+            }
+            for (RecordColumn column : section.columns) {
+                entries.clear();
+                section.writeEntries(copiedRows, column, logTime, entries);
+                ByteReader reader = new ByteReader(entries.getArray(), 0, entries.getSize());
+                section.restoreEntries(rows, column, key, reader, logTime, store.buffer);
+            }
+            section.storedBytes += rows.getLength() - previousLength;
+        }
+    }
+}

@@ -1,0 +1,306 @@
+package com.nivaro.velocity.processor.window.record;
+
+import com.nivaro.velocity.processor.window.AggregateTable;
+import com.nivaro.velocity.processor.window.EntryCursor;
+import com.nivaro.velocity.processor.window.KeyRecords;
+import com.nivaro.velocity.processor.window.WindowKey;
+import com.nivaro.velocity.processor.window.WindowStore;
+import com.nivaro.velocity.processor.window.tree.Prefetcher;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records of one key name. The content of a record is the {@link Rows} of each section that has entries, by rising id.
+ * Sections are only ever added, so a record stays valid when the schema changes. Not thread-safe.
+ */
+public final class RecordStore implements KeyRecords {
+    /** Receives the keys of a pass. */
+    public interface KeyVisitor {
+        /** {@code key} is valid only during the call, which must not change the store. */
+        void visitKey(WindowKey key, boolean hasSpilledSection);
+    }
+
+    final WindowStore hasher;
+    final RecordTable table;
+    final OpenRecord record;
+    final Rows rows;
+    final Prefetcher prefetcher;
+    final ByteWriter buffer = new ByteWriter();
+
+    private final RecordSweeper sweeper;
+    private final int[] spilledHashes = new int[WindowStore.MAX_PREFETCH_COUNT];
+    private final WindowKey visitedKey = new WindowKey();
+    private final ByteWriter visitedKeyBytes = new ByteWriter();
+
+    /** By id, including those whose columns have all been dropped. */
+    private Section[] sections = {};
+
+    private Section[] liveSections = {};
+    private AggregateTable[] tables = {};
+    private boolean hasDamagedKey;
+
+    /** The first {@code prefixFieldCount} fields of a key are stored once for all keys that have them. */
+    public RecordStore(WindowStore windowStore, int prefixFieldCount) {
+        hasher = windowStore;
+        prefetcher = windowStore.getPrefetcher();
+        table = new RecordTable(windowStore, prefixFieldCount);
+        record = new OpenRecord(table);
+        rows = new Rows(record);
+        sweeper = new RecordSweeper(this, table, prefetcher);
+    }
+
+    /** Returns the id of the next section. */
+    public int getSectionCount() {
+        return sections.length;
+    }
+
+    /** Adds sections that have all their columns, and the next ids. */
+    public void addSections(List<Section> addedSections) {
+        sections =
+                Stream.concat(Arrays.stream(sections), addedSections.stream()).toArray(Section[]::new);
+        followColumns();
+    }
+
+    /** The caller closes the column's table. */
+    public void dropColumn(RecordColumn column) {
+        column.section.dropColumn(column);
+        followColumns();
+        sweeper.requestPass();
+    }
+
+    /** Adds the operands that the columns have staged for an event at {@code time}. */
+    public void addStagedValues(WindowKey key, long time, long logTime) {
+        int offset = 0;
+        for (Section section : liveSections) {
+            if (section.isStaged) {
+                if (offset == 0) {
+                    record.openOrCreateKey(key);
+                    offset = record.getContentOffset();
+                }
+                int previousLength = openSectionForChange(section, offset);
+                section.addStagedValues(rows, key, time, logTime, buffer);
+                section.storedBytes += rows.getLength() - previousLength;
+                offset = rows.getEndOffset();
+            }
+        }
+        record.storeChanges();
+    }
+
+    /** Writes the result of every column at its index, as {@link AggregateTable#loadResult} does. They must be 0 before. */
+    public void loadResults(WindowKey key, long asOf, long[] results) {
+        if (!record.tryOpenKey(key)) {
+            return;
+        }
+        for (int offset = record.getContentOffset(); offset < record.getLength(); offset = rows.getEndOffset()) {
+            Section section = openSection(offset);
+            if (!rows.isSpilled()) {
+                section.loadResults(rows, asOf, results);
+                continue;
+            }
+            for (RecordColumn column : section.columns) {
+                column.table.loadResult(key, asOf, results, column.resultIndex);
+            }
+        }
+    }
+
+    /** Like {@link #loadResults}, for one column, whose result need not be 0 before. */
+    public void loadResult(RecordColumn column, WindowKey key, long asOf, long[] results) {
+        results[column.resultIndex] = 0;
+        results[column.resultIndex + 1] = 0;
+        if (!tryOpenSection(column.section, key)) {
+            return;
+        }
+        int row = rows.findRowAfter(column.getReadCutoff(asOf));
+        if (row < rows.getRowCount()) {
+            column.section.computeResult(rows, row, column, results);
+        } else if (rows.isSpilled()) {
+            column.table.loadResult(key, asOf, results, column.resultIndex);
+        }
+    }
+
+    /** Like {@link AggregateTable#openEntries}. The cursor is valid until the next call of this store. */
+    public @Nullable EntryCursor openEntries(RecordColumn column, WindowKey key, long cutoff) {
+        if (!tryOpenSection(column.section, key)) {
+            return null;
+        }
+        return rows.isSpilled() ? column.table.openEntries(key, cutoff) : new RowCursor(rows, column);
+    }
+
+    /** Returns whether the key's record itself has rows of the column. */
+    public boolean hasRows(RecordColumn column, WindowKey key) {
+        return tryOpenSection(column.section, key) && !rows.isSpilled();
+    }
+
+    /** Writes the entries that a key's record itself has of a column, for {@link #restoreEntries}. */
+    public void writeEntries(RecordColumn column, WindowKey key, long logTime, ByteWriter snapshot) {
+        if (hasRows(column, key)) {
+            column.section.writeEntries(rows, column, logTime, snapshot);
+        }
+    }
+
+    /** Like {@link AggregateTable#restoreEntries}. */
+    public void restoreEntries(RecordColumn column, WindowKey key, ByteReader snapshot, long logTime) {
+        record.openOrCreateKey(key);
+        int previousLength = openSectionForChange(column.section, record.getContentOffset());
+        column.section.restoreEntries(rows, column, key, snapshot, logTime, buffer);
+        column.section.storedBytes += rows.getLength() - previousLength;
+        record.storeChanges();
+    }
+
+    /** Does one step of an unfinished pass, which seldom has more than one key. */
+    public void visitNextKeys(RecordCursor cursor, KeyVisitor visitor) {
+        cursor.visitNextRecords(table, prefetcher, (hash, id) -> {
+            long address = table.getAddress(id);
+            visitedKeyBytes.clear();
+            table.writeKey(address, visitedKeyBytes);
+            byte[] array = visitedKeyBytes.getArray();
+            visitedKey.wrap(hasher.hashKey(array, 0, visitedKeyBytes.getSize()), array, 0, visitedKeyBytes.getSize());
+            hasDamagedKey |= (visitedKey.getHash() ^ hash) >>> 1 != 0;
+            visitor.visitKey(visitedKey, RecordTable.hasSpilledSection(address));
+        });
+    }
+
+    /** Returns whether a visited key did not have the hash that is stored for it. */
+    public boolean hasDamagedKey() {
+        return hasDamagedKey;
+    }
+
+    /** Returns the column's table, and its share of the records and of their keys, index and free space. */
+    public long estimateBytes(RecordColumn column) {
+        Section section = column.section;
+        double share = (double) section.countCells(column)
+                / Arrays.stream(section.columns).mapToInt(section::countCells).sum();
+        long contentBytes =
+                Arrays.stream(liveSections).mapToLong(live -> live.storedBytes).sum();
+        return column.table.getAllocatedBytes()
+                + Math.round(share * (double) section.storedBytes / Math.max(1, contentBytes) * getAllocatedBytes());
+    }
+
+    @Override
+    public void prefetchKeys(int[] hashes, int hashCount, Prefetcher keyPrefetcher) {
+        if (getKeyCount() > 0) {
+            int spilledCount = table.prefetchRecords(hashes, hashCount, keyPrefetcher, spilledHashes);
+            if (spilledCount > 0) {
+                AggregateTable.prefetchKeys(tables, spilledHashes, spilledCount, keyPrefetcher);
+            }
+        }
+    }
+
+    @Override
+    public boolean sweepSlice(long logTime) {
+        return sweeper.sweepSlice(logTime);
+    }
+
+    @Override
+    public long getKeyCount() {
+        return table.index.getKeyCount();
+    }
+
+    @Override
+    public double getFillRatio() {
+        return table.allocator.getFillRatio();
+    }
+
+    @Override
+    public long getAllocatedBytes() {
+        return table.allocator.getAllocatedBytes();
+    }
+
+    @Override
+    public void close() {
+        record.close();
+        table.close();
+    }
+
+    @Nullable
+    Section findSection(int id) {
+        return id < sections.length ? sections[id] : null;
+    }
+
+    /** Opens the section that starts at {@code offset} of the open record. */
+    Section openSection(int offset) {
+        Section section = sections[Rows.getSectionId(record.getAddress() + offset)];
+        rows.openSection(section, offset);
+        return section;
+    }
+
+    /**
+     * Opens a section that starts at or after {@code offset}, or that the record lacks, and returns its length. It removes the
+     * dropped sections before it, so that those never fill a record.
+     */
+    int openSectionForChange(Section section, int offset) {
+        while (offset < record.getLength() && Rows.getSectionId(record.getAddress() + offset) <= section.id) {
+            Section stored = openSection(offset);
+            if (stored.id == section.id) {
+                return rows.getLength();
+            }
+            if (stored.columns.length == 0) {
+                stored.storedBytes -= rows.getLength();
+                rows.removeSection();
+            }
+            offset = rows.getEndOffset();
+        }
+        rows.openAbsentSection(section, offset);
+        return 0;
+    }
+
+    /** Frees what has expired of a record, and moves it if that lets the memory shrink. Returns whether it did either. */
+    boolean sweepRecord(int hash, int id, long logTime) {
+        record.openId(hash, id);
+        int previousLength = record.getLength();
+        expireSections(logTime);
+        boolean isExcess = table.allocator.isExcess(id);
+        if (isExcess) {
+            record.requestMove();
+        }
+        boolean isChanged = isExcess || record.getLength() != previousLength;
+        record.storeChanges();
+        return isChanged;
+    }
+
+    /** Frees what has expired of the open record. */
+    void expireSections(long logTime) {
+        boolean hasSpilledSection = false;
+        for (int offset = record.getContentOffset(); offset < record.getLength(); offset = rows.getEndOffset()) {
+            Section section = openSection(offset);
+            int previousLength = rows.getLength();
+            if (section.columns.length == 0) {
+                rows.removeSection();
+            } else {
+                section.expireRows(rows, logTime);
+            }
+            section.storedBytes += rows.getLength() - previousLength;
+            hasSpilledSection |= rows.isSpilled();
+        }
+        record.setHasSpilledSection(hasSpilledSection);
+    }
+
+    private boolean tryOpenSection(Section section, WindowKey key) {
+        if (record.tryOpenKey(key)) {
+            for (int offset = record.getContentOffset(); offset < record.getLength(); offset = rows.getEndOffset()) {
+                if (openSection(offset).id == section.id) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private void followColumns() {
+        liveSections = Arrays.stream(sections)
+                .filter(section -> section.columns.length > 0)
+                .toArray(Section[]::new);
+        tables = Arrays.stream(liveSections)
+                .flatMap(section -> Arrays.stream(section.columns))
+                .map(RecordColumn::getTable)
+                .toArray(AggregateTable[]::new);
+        sweeper.setShortestWindow(Arrays.stream(liveSections)
+                .mapToLong(section -> section.window.getTypicalLengthMillis())
+                .min()
+                .orElse(Long.MAX_VALUE));
+    }
+}
