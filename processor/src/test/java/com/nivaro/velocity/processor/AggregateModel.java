@@ -18,8 +18,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param field empty for a count
  */
-record AggregateModel(String function, String field, Window window, Filter filter) {
-    static final int CAP = 3;
+record AggregateModel(String function, String field, Window window, Filter filter, int cap) {
+    AggregateModel(String function, String field, Window window, Filter filter) {
+        this(function, field, window, filter, 3);
+    }
 
     /** {@code covers} tests an event time and an {@code as_of}. */
     record Window(String declaration, BiPredicate<Long, Long> covers) {
@@ -46,7 +48,7 @@ record AggregateModel(String function, String field, Window window, Filter filte
                         function,
                         window.declaration(),
                         field.isEmpty() ? "" : ", field: " + field,
-                        function.equals("count_distinct") ? ", cap: " + CAP : "",
+                        function.equals("count_distinct") ? ", cap: " + cap : "",
                         filter.source().isEmpty() ? "" : ", where: \"%s\"".formatted(filter.source()));
     }
 
@@ -67,7 +69,7 @@ record AggregateModel(String function, String field, Window window, Filter filte
             }
             case "count_distinct" -> {
                 long count = values.stream().distinct().count();
-                yield count > CAP ? new AggregateValues.LowerBound(CAP + 1) : (Object) count;
+                yield count > cap ? new AggregateValues.LowerBound(cap + 1L) : (Object) count;
             }
             default -> values.isEmpty() ? null : selectValue(values);
         };
@@ -76,6 +78,7 @@ record AggregateModel(String function, String field, Window window, Filter filte
     private Object selectValue(List<Object> values) {
         return switch (function) {
             case "avg" -> sumValues(values).doubleValue() / values.size();
+            case "stddev" -> computeStandardDeviation(values);
             case "min" ->
                 values.stream().map(Long.class::cast).min(Long::compare).orElseThrow();
             case "max" ->
@@ -85,10 +88,22 @@ record AggregateModel(String function, String field, Window window, Filter filte
         };
     }
 
-    private static BigInteger sumValues(List<Object> values) {
-        return values.stream()
-                .map(value -> BigInteger.valueOf(value instanceof Boolean flag ? (flag ? 1 : 0) : (Long) value))
+    /** Sums the squared distances from the mean, with every value scaled by the count so that the mean is an integer. */
+    private static double computeStandardDeviation(List<Object> values) {
+        BigInteger count = BigInteger.valueOf(values.size());
+        BigInteger sum = sumValues(values);
+        BigInteger squares = values.stream()
+                .map(value -> toInteger(value).multiply(count).subtract(sum).pow(2))
                 .reduce(BigInteger.ZERO, BigInteger::add);
+        return Math.sqrt(squares.divide(count).doubleValue()) / values.size();
+    }
+
+    private static BigInteger sumValues(List<Object> values) {
+        return values.stream().map(AggregateModel::toInteger).reduce(BigInteger.ZERO, BigInteger::add);
+    }
+
+    private static BigInteger toInteger(Object value) {
+        return BigInteger.valueOf(value instanceof Boolean flag ? (flag ? 1 : 0) : (Long) value);
     }
 
     private static long getTime(Map<String, Object> event) {

@@ -32,11 +32,17 @@ import net.jqwik.api.ShrinkingMode;
 class AggregatePropertyTest {
     @Property(tries = 14, seed = "20270107", shrinking = ShrinkingMode.OFF)
     void matchesTheModel(@ForAll long seed) {
-        new Scenario(seed).runScenario();
+        new Scenario(seed, false).runScenario(400, 3);
+    }
+
+    @Property(tries = 8, seed = "20270110", shrinking = ShrinkingMode.OFF)
+    void matchesTheModelWhileKeysOutgrowTheirRecords(@ForAll long seed) {
+        new Scenario(seed, true).runScenario(5000, 150);
     }
 
     private static final class Scenario {
         private final Random random;
+        private final int activationPercent;
         private final RandomAggregates choices;
         private final List<List<AggregateModel>> modelsByKey;
         private final Requests requests;
@@ -44,9 +50,10 @@ class AggregatePropertyTest {
         private final List<Map<String, Object>> events = new ArrayList<>();
         private long clock = Instant.parse("2026-10-31T02:00:00Z").toEpochMilli();
 
-        Scenario(long seed) {
+        Scenario(long seed, boolean isDense) {
             random = new Random(seed);
-            choices = new RandomAggregates(random);
+            activationPercent = 40 * Math.floorMod(seed, 4);
+            choices = new RandomAggregates(random, isDense);
             modelsByKey = KEY_FIELDS.stream()
                     .map(_ -> Stream.generate(choices::drawAggregate)
                             .limit(1 + random.nextInt(random.nextBoolean() ? 3 : 30))
@@ -62,10 +69,16 @@ class AggregatePropertyTest {
             replica = new TestReplica(requests.schema(), 0, 1, seed);
         }
 
-        void runScenario() {
+        /** Time advances by about half an hour in one of {@code stepsPerJump} steps. Most runs reach feature level 3. */
+        void runScenario(int stepCount, int stepsPerJump) {
             try (replica) {
-                for (int step = 0; step < 400; step++) {
-                    clock += random.nextInt(3) == 0 ? random.nextInt(60) * MINUTE + random.nextInt(3) - 1 + MINUTE : 0;
+                for (int step = 0; step < stepCount; step++) {
+                    if (step == activationPercent * stepCount / 100) {
+                        replica.activateThirdLevel(clock);
+                    }
+                    clock += random.nextInt(stepsPerJump) == 0
+                            ? random.nextInt(60) * MINUTE + random.nextInt(3) - 1 + MINUTE
+                            : choices.isDense() ? 1 : 0;
                     switch (events.isEmpty() ? -1 : random.nextInt(16)) {
                         case 0, 1 -> replica.advanceCheckpoint();
                         case 2, 3, 4 -> replica.getState().sweep();
@@ -81,7 +94,7 @@ class AggregatePropertyTest {
 
         /** Most snapshot passes complete between two restarts, so that older inputs are discarded. */
         private void restartRarely() {
-            if (random.nextInt(3) == 0) {
+            if (random.nextInt(choices.isDense() ? 12 : 3) == 0) {
                 replica.restartReplica(random.nextLong());
             }
         }
@@ -140,6 +153,9 @@ class AggregatePropertyTest {
         }
 
         private void checkValues(ByteReader answer, int keyIndex, Map<String, Object> keyEvent, long asOf) {
+            if (choices.isDense() && random.nextInt(20) > 0) {
+                return;
+            }
             List<Map<String, Object>> keyEvents = events.stream()
                     .filter(event -> KEY_FIELDS.get(keyIndex).stream()
                             .allMatch(field -> Objects.equals(event.get(field), keyEvent.get(field))))

@@ -9,8 +9,17 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 
-/** Draws the aggregates and the events of a stream that has a primary, an optional and a composite key. */
-record RandomAggregates(Random random) {
+/**
+ * Draws the aggregates and the events of a stream that has a primary, an optional and a composite key.
+ *
+ * @param isDense whether nearly all numbers are small, so that keys outgrow their records by the number of their entries.
+ *     Such a stream also has {@code stddev} and larger caps.
+ */
+record RandomAggregates(Random random, boolean isDense) {
+    RandomAggregates(Random random) {
+        this(random, false);
+    }
+
     static final long MINUTE = 60_000;
     static final List<List<String>> KEY_FIELDS = List.of(List.of("card"), List.of("device"), List.of("card", "device"));
     private static final List<Window> WINDOWS = List.of(
@@ -71,7 +80,14 @@ record RandomAggregates(Random random) {
         };
         boolean isInvertible = List.of("count", "sum", "avg").contains(function);
         Filter filter = isInvertible && random.nextInt(3) == 0 ? MUTABLE_FILTER : pick(IMMUTABLE_FILTERS);
-        return new AggregateModel(function, field, pick(WINDOWS), filter);
+        return isDense
+                ? new AggregateModel(
+                        function.equals("avg") && random.nextBoolean() ? "stddev" : function,
+                        field,
+                        pick(WINDOWS),
+                        filter,
+                        pick(List.of(3, 100, 200)))
+                : new AggregateModel(function, field, pick(WINDOWS), filter);
     }
 
     Map<String, Object> drawFields() {
@@ -84,6 +100,9 @@ record RandomAggregates(Random random) {
     }
 
     long drawNumber() {
+        if (isDense && random.nextInt(1500) > 0) {
+            return random.nextInt(300) == 0 ? random.nextInt() / 8 : random.nextInt(-100, 5000);
+        }
         return pick(List.of(Long.MIN_VALUE, Long.MAX_VALUE, 0L, random.nextLong(), random.nextLong(-9, 9), 7L));
     }
 

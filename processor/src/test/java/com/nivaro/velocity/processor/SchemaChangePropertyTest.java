@@ -57,6 +57,7 @@ class SchemaChangePropertyTest {
         private static final List<String> KEY_NAMES = List.of("card", "device", "card_device");
 
         private final Random random;
+        private final int activationStep;
         private final RandomAggregates choices;
         private final List<Version> versions = new ArrayList<>();
         private final List<TestReplica> replicas = new ArrayList<>();
@@ -67,7 +68,8 @@ class SchemaChangePropertyTest {
 
         Scenario(long seed) {
             random = new Random(seed);
-            choices = new RandomAggregates(random);
+            choices = new RandomAggregates(random, Math.floorMod(seed, 3) == 0);
+            activationStep = 250 * Math.floorMod(seed, 4);
             addVersion(false, false);
             for (int partition = 0; partition < PARTITION_COUNT; partition++) {
                 replicas.add(new TestReplica(versions.getFirst().schema(), partition, PARTITION_COUNT, seed));
@@ -76,6 +78,9 @@ class SchemaChangePropertyTest {
 
         void runScenario() {
             for (int step = 0; step < 600; step++) {
+                if (step == activationStep) {
+                    replicas.forEach(replica -> replica.activateThirdLevel(clock));
+                }
                 clock += random.nextInt(8) == 0 ? random.nextInt(60) * MINUTE : 0;
                 int partition = random.nextInt(PARTITION_COUNT);
                 switch (events.isEmpty() ? -1 : step % 90 == 0 ? 0 : 1 + random.nextInt(24)) {

@@ -11,6 +11,7 @@ import com.nivaro.velocity.processor.request.PreparedRead;
 import com.nivaro.velocity.processor.request.PreparedWrite;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.CheckpointCut;
+import com.nivaro.velocity.processor.state.PartitionLineage;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -169,6 +170,13 @@ public final class TestReplica implements AutoCloseable {
         }
         advanceCheckpoint();
         advanceCheckpoint();
+    }
+
+    /** Applies the first command of feature level 3, after which snapshots and probes name whole records. */
+    public void activateThirdLevel(long time) {
+        ByteWriter entry = beginEntry(time);
+        PartitionLineage.writeRecordingCommand(entry);
+        applyEntry(entry, null);
     }
 
     public void applySchema(Schema next, long time) {

@@ -25,8 +25,10 @@ public final class AggregateResults {
     private final ColumnStore columns;
     private final int[] columnByAggregate;
 
-    /** The count of an {@code avg}. */
+    /** The count of an {@code avg} or a {@code stddev}. */
     private final int[] lastColumnByAggregate;
+
+    private final int[][] allColumnsByAggregate;
 
     /** The coverages of the aggregate's columns that were added to a live schema. */
     private final Coverage[][] coveragesByAggregate;
@@ -44,6 +46,7 @@ public final class AggregateResults {
         aggregates = new AggregateDefinition[count];
         columnByAggregate = new int[count];
         lastColumnByAggregate = new int[count];
+        allColumnsByAggregate = new int[count][0];
         coveragesByAggregate = new Coverage[count][0];
         clocksByAggregate = new TableClock[count][0];
         for (AggregateDefinition aggregate : key.aggregates()) {
@@ -55,6 +58,8 @@ public final class AggregateResults {
             clocksByAggregate[index] = indexes.stream().map(columns::getClock).toArray(TableClock[]::new);
             columnByAggregate[index] = indexes.getFirst();
             lastColumnByAggregate[index] = indexes.getLast();
+            allColumnsByAggregate[index] =
+                    indexes.stream().mapToInt(Integer::intValue).toArray();
             coveragesByAggregate[index] = indexes.stream()
                     .map(columns::findCoverage)
                     .filter(Objects::nonNull)
@@ -114,9 +119,8 @@ public final class AggregateResults {
 
     /** Loads one aggregate of a key. The values of the others become undefined. */
     public void loadAggregate(int index, byte[] array, int keyOffset, int keyLength, long asOf) {
-        columns.loadResult(columnByAggregate[index], array, keyOffset, keyLength, asOf);
-        if (lastColumnByAggregate[index] != columnByAggregate[index]) {
-            columns.loadResult(lastColumnByAggregate[index], array, keyOffset, keyLength, asOf);
+        for (int column : allColumnsByAggregate[index]) {
+            columns.loadResult(column, array, keyOffset, keyLength, asOf);
         }
     }
 
@@ -131,7 +135,7 @@ public final class AggregateResults {
         long high = columns.getHighResult(columnByAggregate[index]);
         boolean hasValue = switch (aggregate.function()) {
             case COUNT, SUM -> high == low >> 63;
-            case AVG -> columns.getLowResult(lastColumnByAggregate[index]) != 0;
+            case AVG, STDDEV -> columns.getLowResult(lastColumnByAggregate[index]) != 0;
             case COUNT_DISTINCT -> true;
             case MIN, MAX, FIRST, LAST -> high != 0;
         };
@@ -144,8 +148,8 @@ public final class AggregateResults {
 
     /** Returns a value that is present, as {@link MemberValues#getNumber} does. */
     public long getNumber(int index) {
-        return getAggregate(index).function() == AggregateFunction.AVG
-                ? Double.doubleToLongBits(computeAverage(index))
+        return getAggregate(index).getValueClass() == Double.class
+                ? Double.doubleToLongBits(computeDouble(index))
                 : columns.getLowResult(columnByAggregate[index]);
     }
 
@@ -168,11 +172,13 @@ public final class AggregateResults {
     /** Returns the time from which no accepted data loss affects the aggregate, or 0. */
     private long getExactTime(int index) {
         InexactColumns inexact = columns.inexactColumns;
-        return inexact.isEmpty() || aggregates[index] == null
+        return inexact.isEmpty()
                 ? 0
-                : Math.max(
-                        inexact.getCompletionTime(columns.getColumns().get(columnByAggregate[index])),
-                        inexact.getCompletionTime(columns.getColumns().get(lastColumnByAggregate[index])));
+                : Arrays.stream(allColumnsByAggregate[index])
+                        .mapToLong(column ->
+                                inexact.getCompletionTime(columns.getColumns().get(column)))
+                        .max()
+                        .orElse(0);
     }
 
     private static boolean areComplete(TableClock[] clocks, Coverage[] coverages, long asOf) {
@@ -189,11 +195,12 @@ public final class AggregateResults {
         return true;
     }
 
-    /** The sum and the count of an {@code avg} can have been added at different times. */
+    /** The columns of an {@code avg} or a {@code stddev} can have been added at different times. */
     private boolean coversOneSetOfEvents(int index) {
-        Coverage first = columns.findCoverage(columnByAggregate[index]);
-        Coverage last = columns.findCoverage(lastColumnByAggregate[index]);
-        return first != null && last != null && first.hasSameEvents(last) && !first.isDamaged() && !last.isDamaged();
+        Coverage[] coverages = coveragesByAggregate[index];
+        return coverages.length == allColumnsByAggregate[index].length
+                && Arrays.stream(coverages)
+                        .allMatch(coverage -> coverage.hasSameEvents(coverages[0]) && !coverage.isDamaged());
     }
 
     private void writeValue(int index, boolean areAllComplete, ByteWriter answer) {
@@ -250,7 +257,7 @@ public final class AggregateResults {
     private static void writeValueOfNoEvents(AggregateFunction function, ByteWriter answer) {
         switch (function) {
             case COUNT, SUM, COUNT_DISTINCT -> AggregateValues.writeInteger(answer, 0, 0);
-            case AVG, MIN, MAX, FIRST, LAST -> AggregateValues.writeNone(answer);
+            case AVG, STDDEV, MIN, MAX, FIRST, LAST -> AggregateValues.writeNone(answer);
         }
     }
 
@@ -258,8 +265,8 @@ public final class AggregateResults {
         int column = columnByAggregate[index];
         long low = columns.getLowResult(column);
         long high = columns.getHighResult(column);
-        if (aggregate.function() == AggregateFunction.AVG) {
-            writeAverage(index, answer);
+        if (aggregate.getValueClass() == Double.class) {
+            writeDouble(index, answer);
         } else if (aggregate.function() == AggregateFunction.COUNT_DISTINCT) {
             AggregateValues.writeCount(answer, low, low > aggregate.cap());
         } else if (high == 0) {
@@ -273,15 +280,18 @@ public final class AggregateResults {
         }
     }
 
-    private void writeAverage(int index, ByteWriter answer) {
+    private void writeDouble(int index, ByteWriter answer) {
         if (columns.getLowResult(lastColumnByAggregate[index]) == 0) {
             AggregateValues.writeNone(answer);
         } else {
-            AggregateValues.writeDouble(answer, computeAverage(index));
+            AggregateValues.writeDouble(answer, computeDouble(index));
         }
     }
 
-    private double computeAverage(int index) {
+    private double computeDouble(int index) {
+        if (getAggregate(index).function() == AggregateFunction.STDDEV) {
+            return StandardDeviation.compute(columns, allColumnsByAggregate[index]);
+        }
         long low = columns.getLowResult(columnByAggregate[index]);
         long high = columns.getHighResult(columnByAggregate[index]);
         double sum = high == low >> 63

@@ -22,12 +22,27 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A stored value per key. It is identified by what it computes, not by the name or the index of an aggregate: equal
- * aggregates share a column, also across two schemas, and {@code avg} is a sum and a count.
+ * aggregates share a column, also across two schemas, and {@code avg} and {@code stddev} are sums and a count.
  *
  * @param field null for a count
  */
 public record Column(
-        AggregateFunction function, @Nullable Field field, Condition condition, TimeWindow window, int cap) {
+        AggregateFunction function, @Nullable Field field, Condition condition, TimeWindow window, int cap, Term term) {
+    /** What a sum adds of an operand. A square is (high word × 2^64 + low word), and both words are signed. */
+    public enum Term {
+        OPERAND,
+        SQUARE_LOW_WORD,
+        SQUARE_HIGH_WORD;
+
+        long computeValue(long operand) {
+            if (this == OPERAND) {
+                return operand;
+            }
+            long low = operand * operand;
+            return this == SQUARE_LOW_WORD ? low : Math.multiplyHigh(operand, operand) - (low >> 63);
+        }
+    }
+
     private static final long MAX_REPLAYED_MILLIS = TimeUnit.DAYS.toMillis(1);
 
     /** A filter can leave little state for many inputs, so its inputs are replayed over a shorter time. */
@@ -77,7 +92,11 @@ public record Column(
         }
     }
 
-    /** Returns the sum and the count for {@code avg}, and otherwise one column. */
+    Column(AggregateFunction function, @Nullable Field field, Condition condition, TimeWindow window, int cap) {
+        this(function, field, condition, window, cap, Term.OPERAND);
+    }
+
+    /** Returns one column, or a sum and a count for {@code avg}, or the sum of each {@link Term} and a count for {@code stddev}. */
     public static List<Column> listColumns(AggregateDefinition aggregate) {
         FieldDefinition definition = aggregate.field();
         EventValue value = aggregate.value();
@@ -87,12 +106,20 @@ public record Column(
                 : definition != null && !definition.required() && !definition.hasDefault();
         boolean skipsAbsentValue = canBeAbsent && aggregate.function() != AggregateFunction.SUM;
         Condition condition = new Condition(aggregate.filter(), skipsAbsentValue ? field : null);
-        if (aggregate.function() != AggregateFunction.AVG) {
-            return List.of(new Column(aggregate.function(), field, condition, aggregate.window(), aggregate.cap()));
+        TimeWindow window = aggregate.window();
+        List<Term> terms = switch (aggregate.function()) {
+            case AVG -> List.of(Term.OPERAND);
+            case STDDEV -> List.of(Term.values());
+            default -> List.of();
+        };
+        if (terms.isEmpty()) {
+            return List.of(new Column(aggregate.function(), field, condition, window, aggregate.cap()));
         }
-        return List.of(
-                new Column(AggregateFunction.SUM, field, condition, aggregate.window(), 0),
-                new Column(AggregateFunction.COUNT, null, condition, aggregate.window(), 0));
+        return Stream.concat(
+                        terms.stream()
+                                .map(term -> new Column(AggregateFunction.SUM, field, condition, window, 0, term)),
+                        Stream.of(new Column(AggregateFunction.COUNT, null, condition, window, 0)))
+                .toList();
     }
 
     /** Returns whether the column is restored from its unexpired inputs alone. Any other has an {@link AggregateTable}. */
@@ -105,7 +132,7 @@ public record Column(
     }
 
     Column withWindow(TimeWindow otherWindow) {
-        return new Column(function, field, condition, otherWindow, cap);
+        return new Column(function, field, condition, otherWindow, cap, term);
     }
 
     boolean readsTime() {
@@ -150,7 +177,7 @@ public record Column(
 
     AggregateTable createTable(boolean acceptsBackfill) {
         return switch (function) {
-            case COUNT, SUM, AVG -> new SumTable(window, field == null);
+            case COUNT, SUM, AVG, STDDEV -> new SumTable(window, field == null);
             case MIN, MAX -> new ExtremumTable(window, function == AggregateFunction.MAX);
             case COUNT_DISTINCT -> new DistinctTable(window, cap);
             case FIRST, LAST ->

@@ -30,6 +30,7 @@ final class Operands {
     /** For each column, the bit of its condition, or 0 if it has none. */
     private final long[] conditionBitByColumn;
 
+    private final Column.Term[] termByColumn;
     private final boolean hasUnconditionalColumn;
 
     /** The value of each numeric field, then the 1 that counts add. */
@@ -56,6 +57,7 @@ final class Operands {
                 .mapToInt(column -> distinctConditions.indexOf(column.condition()))
                 .mapToLong(index -> index < 0 ? 0 : 1L << index)
                 .toArray();
+        termByColumn = columns.stream().map(Column::term).toArray(Column.Term[]::new);
         hasUnconditionalColumn = Arrays.stream(conditionBitByColumn).anyMatch(bit -> bit == 0);
         numbers = new long[numberFields.length + 1];
         numbers[numberFields.length] = 1;
@@ -122,7 +124,7 @@ final class Operands {
 
     /** Returns the operand of a column that does not read a string, or 0 if its condition fails. */
     long getNumber(int column) {
-        return isInColumn(column) ? numbers[operandByColumn[column]] : 0;
+        return isInColumn(column) ? termByColumn[column].computeValue(numbers[operandByColumn[column]]) : 0;
     }
 
     byte[] getTextArray() {

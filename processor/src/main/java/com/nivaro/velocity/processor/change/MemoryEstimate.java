@@ -57,7 +57,7 @@ record MemoryEstimate(long eventCount, long timeSpanMillis, long keyCount, long 
                 ? Math.max(1, coveredMillis / (double) sliding.resolutionMillis())
                 : 1;
         double entriesPerKey = switch (column.function()) {
-            case COUNT, SUM, AVG, FIRST -> buckets;
+            case COUNT, SUM, AVG, STDDEV, FIRST -> buckets;
             case MIN, MAX -> Math.min(buckets, TYPICAL_EXTREME_COUNT);
             case COUNT_DISTINCT -> column.cap() + 1.0;
             case LAST -> 1;

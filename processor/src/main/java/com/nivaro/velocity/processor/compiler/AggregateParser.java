@@ -23,7 +23,7 @@ final class AggregateParser {
     private static final int DEFAULT_CAP = 1000;
     private static final int MAX_CAP = 10_000_000;
     private static final String NOT_INVERTIBLE =
-            "%s cannot depend on a mutable field; only count, sum and avg are corrected after an update";
+            "%s cannot depend on a mutable field; only count, sum, avg and stddev are corrected after an update";
 
     private final List<FieldDefinition> fields;
     private final Map<String, EventFilter> filtersBySource = new HashMap<>();

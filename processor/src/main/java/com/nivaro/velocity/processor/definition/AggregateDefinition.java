@@ -36,7 +36,7 @@ public record AggregateDefinition(
     public Class<?> getValueClass() {
         return switch (function) {
             case COUNT, SUM, MIN, MAX, COUNT_DISTINCT -> Long.class;
-            case AVG -> Double.class;
+            case AVG, STDDEV -> Double.class;
             case FIRST, LAST ->
                 switch (field == null ? FieldType.INT : field.type()) {
                     case STRING -> String.class;

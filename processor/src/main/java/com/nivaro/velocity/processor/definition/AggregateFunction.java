@@ -11,11 +11,13 @@ public enum AggregateFunction {
     MAX,
     COUNT_DISTINCT,
     FIRST,
-    LAST;
+    LAST,
+    /** From feature level 3. */
+    STDDEV;
 
     /** Returns whether an event's contribution can be subtracted, which an update of a mutable field needs. */
     public boolean isInvertible() {
-        return this == COUNT || this == SUM || this == AVG;
+        return this == COUNT || this == SUM || this == AVG || this == STDDEV;
     }
 
     public String getSchemaName() {

@@ -94,7 +94,7 @@ public final class Members {
         FieldDefinition field = aggregate.field();
         return switch (aggregate.function()) {
             case COUNT, SUM, MIN, MAX, COUNT_DISTINCT -> ValueType.INT;
-            case AVG -> ValueType.DOUBLE;
+            case AVG, STDDEV -> ValueType.DOUBLE;
             case FIRST, LAST -> field == null ? ValueType.INT : getValueType(field);
         };
     }

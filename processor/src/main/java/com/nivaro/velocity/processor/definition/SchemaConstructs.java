@@ -33,6 +33,9 @@ public final class SchemaConstructs {
     }
 
     private static void addConstructs(AggregateDefinition aggregate, Set<String> names) {
+        if (aggregate.function() == AggregateFunction.STDDEV) {
+            names.add("stddev");
+        }
         EventValue value = aggregate.value();
         if (value != null) {
             names.add(value.isTime() ? "field: time" : "value");

@@ -128,7 +128,7 @@ class RecordStorePropertyTest {
         int refusedCount = 0;
         for (int bit = 0; bit < snapshot.getSize() * Byte.SIZE; bit++) {
             byte[] damaged = snapshot.toByteArray();
-            damaged[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+            damaged[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
             try (Scenario target = new Scenario(EXAMPLE_COLUMNS, new Random(3))) {
                 new RecordSnapshots(target.records).restoreRecords(new ByteReader(damaged), target.logTime);
                 target.addEvent(0);

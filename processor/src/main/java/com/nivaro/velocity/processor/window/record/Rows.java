@@ -80,7 +80,7 @@ final class Rows {
         firstRow = address + headerBytes;
         rowCount = getInt(address) >>> Character.SIZE;
         baseTime = readValue(address + FIXED_HEADER_BYTES + baseBytes, baseBytes);
-        long bits = getLong(firstRow - Long.BYTES) >>> -Byte.SIZE * getWidthBytes();
+        long bits = getLong(firstRow - Long.BYTES) >>> (-Byte.SIZE * getWidthBytes());
         bits = (bits | bits << 16) & 0x0000_FFFF_0000_FFFFL;
         bits = (bits | bits << 8) & 0x00FF_00FF_00FF_00FFL;
         setWidths((bits | bits << 4) & 0x0F0F_0F0F_0F0F_0F0FL);
@@ -236,15 +236,15 @@ final class Rows {
     }
 
     private static int getByte(long bytes, int index) {
-        return (int) (bytes >>> Byte.SIZE * index) & 0xFF;
+        return (int) (bytes >>> (Byte.SIZE * index)) & 0xFF;
     }
 
     private static long includeValue(long cellWidths, int cell, long value) {
-        return cellWidths + ((long) Math.max(0, computeWidth(value) - getByte(cellWidths, cell)) << Byte.SIZE * cell);
+        return cellWidths + ((long) Math.max(0, computeWidth(value) - getByte(cellWidths, cell)) << (Byte.SIZE * cell));
     }
 
     private static long readValue(long endAddress, int width) {
-        return (getLong(endAddress - Long.BYTES) >> -Byte.SIZE * width) & (-width >> 31);
+        return (getLong(endAddress - Long.BYTES) >> (-Byte.SIZE * width)) & (-width >> 31);
     }
 
     private static void writeValue(long endAddress, int width, long value) {

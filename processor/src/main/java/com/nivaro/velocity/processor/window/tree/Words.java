@@ -33,7 +33,7 @@ public final class Words {
         for (; index + Long.BYTES <= length; index += Long.BYTES) {
             difference |= getLong(address + index) ^ LittleEndian.getLong(array, offset + index);
         }
-        long lastWord = getLong(address + index) & ~(-1L << (length - index) * Byte.SIZE);
+        long lastWord = getLong(address + index) & ~(-1L << ((length - index) * Byte.SIZE));
         return (difference | (lastWord ^ readWord(array, offset + index, length - index))) == 0;
     }
 
