@@ -465,7 +465,7 @@ components:
       properties:
         aggregates:
           type: object
-          description: By name. A sum can exceed 64 bits. `min`, `max`, `avg`, `first` and `last` of no events are null.
+          description: By name. A sum can exceed 64 bits. `min`, `max`, `avg`, `stddev`, `first` and `last` of no events are null.
           additionalProperties: {type: [number, string, boolean, "null"]}
         capped: {$ref: "#/components/schemas/Names", description: Distinct counts that exceed their cap.}
         incomplete:
