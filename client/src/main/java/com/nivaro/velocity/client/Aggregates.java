@@ -2,33 +2,52 @@ package com.nivaro.velocity.client;
 
 import com.nivaro.velocity.client.internal.codec.ValueHasher;
 import com.nivaro.velocity.protocol.codec.ByteReader;
-import com.nivaro.velocity.protocol.codec.MalformedDataException;
-import com.nivaro.velocity.protocol.frame.AggregateValues;
 import java.math.BigInteger;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The aggregates of one key, by name. Immutable. */
 public final class Aggregates {
-    private final List<String> names;
-    private final @Nullable Object[] values;
-    private final List<String> cappedNames;
-    private final List<String> incompleteNames;
+    /** Receives each value of {@link #forEachValue}, so that numbers need no object. */
+    public interface Visitor {
+        void visitLong(String name, long value);
 
-    private Aggregates(
-            List<String> names, @Nullable Object[] values, List<String> cappedNames, List<String> incompleteNames) {
-        this.incompleteNames = incompleteNames;
-        this.cappedNames = cappedNames;
-        this.names = names;
-        this.values = values;
+        void visitDouble(String name, double value);
+
+        /** Receives a {@link BigInteger}, a {@link String}, a {@link Boolean} or null. */
+        void visitObject(String name, @Nullable Object value);
+
+        /** Precedes the value of one of {@link #getIncompleteNames}. */
+        default void visitIncomplete(String name) {}
+
+        /** Precedes the value of one of {@link #getCappedNames}. */
+        default void visitCapped(String name) {}
+    }
+
+    private final @Nullable EncodedAggregates encoded;
+
+    /** Null until {@link #encoded} is first needed. Threads that race store equal values, whose fields are final. */
+    private @Nullable DecodedAggregates decoded;
+
+    private Aggregates(@Nullable EncodedAggregates encoded, @Nullable DecodedAggregates decoded) {
+        this.encoded = encoded;
+        this.decoded = decoded;
+    }
+
+    /** Like {@link #read}, for the rest of an array that nothing changes. It decodes the values only when they are used. */
+    static Aggregates wrap(ByteReader reader, List<String> namesById, ValueHasher hasher, int keyIndex) {
+        return new Aggregates(
+                new EncodedAggregates(
+                        reader.getArray(), reader.getOffset(), new AggregateDecoder(namesById, hasher, keyIndex, null)),
+                null);
     }
 
     /** {@code namesById} may be of a later version of the schema than the answer. */
     static Aggregates read(ByteReader reader, List<String> namesById, ValueHasher hasher, int keyIndex) {
-        return readValues(reader, namesById, hasher, keyIndex, null);
+        return new Aggregates(null, new AggregateDecoder(namesById, hasher, keyIndex, null).decodeValues(reader));
     }
 
     /** Reads the rest of an append's answer. A replayed one can list the ids that were hashes when it was first given. */
@@ -36,94 +55,40 @@ public final class Aggregates {
         int offset = reader.getOffset();
         int length = reader.getRemaining();
         Aggregates aggregates = read(reader, namesById, hasher, 0);
-        return reader.hasRemaining()
-                ? readValues(
-                        new ByteReader(reader.getArray(), offset, length),
-                        namesById,
-                        hasher,
-                        0,
-                        reader.readList(ByteReader::readVarInt))
-                : aggregates;
-    }
-
-    private static Aggregates readValues(
-            ByteReader reader,
-            List<String> namesById,
-            ValueHasher hasher,
-            int keyIndex,
-            @Nullable List<Integer> hashIds) {
-        int count = reader.readCount();
-        if (count > namesById.size()) {
-            throw new MalformedDataException(
-                    "answer has %s aggregates, expected %s".formatted(count, namesById.size()));
+        if (!reader.hasRemaining()) {
+            return aggregates;
         }
-        @Nullable Object[] values = new Object[count];
-        boolean hasMarkedValue = false;
-        for (int index = 0; index < count; index++) {
-            Object value = AggregateValues.read(reader);
-            if (value instanceof String text) {
-                value = formatText(hasher, keyIndex, hashIds, index, text);
-            } else if (value instanceof AggregateValues.Incomplete incomplete
-                    && incomplete.value() instanceof String text) {
-                value = new AggregateValues.Incomplete(formatText(hasher, keyIndex, hashIds, index, text));
-            }
-            values[index] = value;
-            hasMarkedValue |= values[index] instanceof Record;
-        }
-        return hasMarkedValue || count < namesById.size()
-                ? resolveMarks(namesById, values)
-                : new Aggregates(namesById, values, List.of(), List.of());
-    }
-
-    private static String formatText(
-            ValueHasher hasher, int keyIndex, @Nullable List<Integer> hashIds, int id, String text) {
-        if (hashIds == null) {
-            return hasher.formatAggregate(keyIndex, id, text);
-        }
-        return hashIds.contains(id) ? hasher.formatHash(text) : text;
-    }
-
-    private static Aggregates resolveMarks(List<String> namesById, @Nullable Object[] valuesById) {
-        List<String> names = new ArrayList<>();
-        List<@Nullable Object> values = new ArrayList<>();
-        List<String> cappedNames = new ArrayList<>();
-        List<String> incompleteNames = new ArrayList<>();
-        for (int id = 0; id < valuesById.length; id++) {
-            Object value = valuesById[id];
-            if (value instanceof AggregateValues.Incomplete incomplete) {
-                incompleteNames.add(namesById.get(id));
-                value = incomplete.value();
-            }
-            if (value instanceof AggregateValues.LowerBound bound) {
-                cappedNames.add(namesById.get(id));
-                value = bound.value();
-            }
-            if (!(value instanceof AggregateValues.Dropped)) {
-                names.add(namesById.get(id));
-                values.add(value);
-            }
-        }
-        return new Aggregates(
-                List.copyOf(names), values.toArray(), List.copyOf(cappedNames), List.copyOf(incompleteNames));
+        AggregateDecoder decoder = new AggregateDecoder(namesById, hasher, 0, reader.readList(ByteReader::readVarInt));
+        return new Aggregates(null, decoder.decodeValues(new ByteReader(reader.getArray(), offset, length)));
     }
 
     Aggregates markAllIncomplete() {
-        return new Aggregates(names, values, cappedNames, names);
+        DecodedAggregates all = getDecoded();
+        return new Aggregates(null, new DecodedAggregates(all.names(), all.values(), all.cappedNames(), all.names()));
+    }
+
+    /** Passes every value to {@code visitor}, in the order of {@link #getNames}. It is the fastest way to read many. */
+    public void forEachValue(Visitor visitor) {
+        if (encoded == null) {
+            getDecoded().visitValues(visitor);
+        } else {
+            encoded.decoder.visitValues(encoded.openValues(), visitor);
+        }
     }
 
     /** Returns the aggregates that may lack events: those added to a live schema, and all while the clocks disagree. */
     public List<String> getIncompleteNames() {
-        return incompleteNames;
+        return getDecoded().incompleteNames();
     }
 
     /** Returns the {@code count_distinct} aggregates that exceed their cap. Their value, cap + 1, is a lower bound. */
     public List<String> getCappedNames() {
-        return cappedNames;
+        return getDecoded().cappedNames();
     }
 
     /** Returns the names in the order in which the schema first declared them. */
     public List<String> getNames() {
-        return names;
+        return getDecoded().names();
     }
 
     /**
@@ -131,6 +96,7 @@ public final class Aggregates {
      * {@link Boolean}. It is null for {@code min}, {@code max}, {@code avg}, {@code first} and {@code last} of no events.
      */
     public @Nullable Object getValue(String name) {
+        List<String> names = getNames();
         int index = names.indexOf(name);
         if (index < 0) {
             throw new IllegalArgumentException(
@@ -139,7 +105,7 @@ public final class Aggregates {
                                     .formatted(name)
                             : "unknown aggregate '%s'; the key has %s".formatted(name, names));
         }
-        return values[index];
+        return getDecoded().values()[index];
     }
 
     /** Returns an integer aggregate, or throws {@link ArithmeticException} if it exceeds 64 bits. */
@@ -179,8 +145,9 @@ public final class Aggregates {
 
     public Map<String, @Nullable Object> toMap() {
         Map<String, @Nullable Object> map = new LinkedHashMap<>();
-        for (int index = 0; index < values.length; index++) {
-            map.put(names.get(index), values[index]);
+        DecodedAggregates all = getDecoded();
+        for (int index = 0; index < all.values().length; index++) {
+            map.put(all.names().get(index), all.values()[index]);
         }
         return map;
     }
@@ -189,8 +156,8 @@ public final class Aggregates {
     public boolean equals(@Nullable Object other) {
         return other instanceof Aggregates aggregates
                 && toMap().equals(aggregates.toMap())
-                && cappedNames.equals(aggregates.cappedNames)
-                && incompleteNames.equals(aggregates.incompleteNames);
+                && getCappedNames().equals(aggregates.getCappedNames())
+                && getIncompleteNames().equals(aggregates.getIncompleteNames());
     }
 
     @Override
@@ -201,8 +168,8 @@ public final class Aggregates {
     @Override
     public String toString() {
         return toMap()
-                + (cappedNames.isEmpty() ? "" : " capped=" + cappedNames)
-                + (incompleteNames.isEmpty() ? "" : " incomplete=" + incompleteNames);
+                + (getCappedNames().isEmpty() ? "" : " capped=" + getCappedNames())
+                + (getIncompleteNames().isEmpty() ? "" : " incomplete=" + getIncompleteNames());
     }
 
     private <T> @Nullable T getValue(String name, Class<T> valueClass) {
@@ -212,5 +179,22 @@ public final class Aggregates {
                     "aggregate '%s' is not a %s".formatted(name, valueClass.getSimpleName()));
         }
         return valueClass.cast(value);
+    }
+
+    private DecodedAggregates getDecoded() {
+        DecodedAggregates all = decoded;
+        if (all == null) {
+            EncodedAggregates source = Objects.requireNonNull(encoded);
+            all = source.decoder.decodeValues(source.openValues());
+            decoded = all;
+        }
+        return all;
+    }
+
+    /** The {@code aggregates} encoding fills {@code array} from {@code offset}. */
+    private record EncodedAggregates(byte[] array, int offset, AggregateDecoder decoder) {
+        ByteReader openValues() {
+            return new ByteReader(array, offset, array.length - offset);
+        }
     }
 }

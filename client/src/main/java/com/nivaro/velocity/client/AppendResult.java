@@ -13,9 +13,10 @@ import org.jspecify.annotations.Nullable;
  *     {@link AppendOptions#excludeCurrent}
  * @param originalPosition where the event was first applied if it is a duplicate, otherwise null
  * @param included the answers for {@link AppendOptions#include}, by key name
- * @param missing the included key names that the event has no value for or that were not ready by the deadline; all
- *     of them for a duplicate with {@link AppendOptions#excludeCurrent}
+ * @param missing the keys of the feature set, and the included keys, that the event has no value for or that were not ready
+ *     in time; all included ones for a duplicate with {@link AppendOptions#excludeCurrent}
  * @param decision the outcome if the event names a decision, otherwise null. A duplicate has the original outcome.
+ * @param features the keys of {@link AppendOptions#featureSet} that are not missing, by name
  */
 public record AppendResult(
         Aggregates aggregates,
@@ -25,8 +26,22 @@ public record AppendResult(
         Map<String, ReadResult> included,
         List<String> missing,
         @Nullable DecisionResult decision,
-        UUID clusterId)
+        UUID clusterId,
+        Map<String, KeyFeatures> features)
         implements Answer {
+    /** Creates a result without features. */
+    public AppendResult(
+            Aggregates aggregates,
+            long asOf,
+            Position position,
+            @Nullable Position originalPosition,
+            Map<String, ReadResult> included,
+            List<String> missing,
+            @Nullable DecisionResult decision,
+            UUID clusterId) {
+        this(aggregates, asOf, position, originalPosition, included, missing, decision, clusterId, Map.of());
+    }
+
     /** Returns whether the event named a decision that declined it. */
     public boolean isDeclined() {
         return decision != null && !decision.approved();

@@ -35,6 +35,13 @@ public final class ClockLabels {
     private static AppendResult labelAppend(AppendResult result, long differenceMillis) {
         Map<String, ReadResult> included = new LinkedHashMap<>(result.included());
         included.replaceAll((name, read) -> labelAnswer(read, differenceMillis));
+        Map<String, KeyFeatures> features = new LinkedHashMap<>(result.features());
+        features.replaceAll((name, key) -> new KeyFeatures(
+                key.aggregates().markAllIncomplete(),
+                key.position(),
+                key.asOf(),
+                key.stale(),
+                key.stalenessMillis() + (key.stale() ? Math.max(0, differenceMillis) : 0)));
         return new AppendResult(
                 result.aggregates().markAllIncomplete(),
                 result.asOf(),
@@ -43,7 +50,8 @@ public final class ClockLabels {
                 Collections.unmodifiableMap(included),
                 result.missing(),
                 result.decision(),
-                result.clusterId());
+                result.clusterId(),
+                Collections.unmodifiableMap(features));
     }
 
     private static ReadAnswer labelRead(ReadAnswer answer, long differenceMillis) {

@@ -16,11 +16,13 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.AppendAnswer;
 import com.nivaro.velocity.protocol.frame.AppendBody;
+import com.nivaro.velocity.protocol.frame.FeatureRequest;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.RecordedOutcome;
 import com.nivaro.velocity.protocol.frame.RequestFlags;
 import com.nivaro.velocity.protocol.input.PlausibleTimes;
 import com.nivaro.velocity.protocol.upgrade.Feature;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,7 +60,8 @@ final class EventCalls {
             recordedOutcome.write(body);
         }
         int bodyOffset = body.getSize();
-        AppendBody.beginBody(body, stream.getId(), time, options.excludeCurrent(), guard != null);
+        FeatureRequest features = options.createFeatureRequest();
+        AppendBody.beginBody(body, stream.getId(), time, options.excludeCurrent(), guard != null, features);
         FieldCodec.writeKey(body, "id", event.getId());
         int keyOffset = body.getSize();
         fields.writePrimaryKey(body, values);
@@ -70,6 +73,9 @@ final class EventCalls {
         fields.writeValues(body, values);
         requireSize(body.getSize() - bodyOffset, "event");
         Request.Decoder<AppendResult> decoder = (answer, partition, nodeId) -> {
+            List<String> missing = features == null ? List.of() : new ArrayList<>(0);
+            Map<String, KeyFeatures> keyFeatures =
+                    features == null ? Map.of() : KeyFeatures.readAll(answer, stream, missing);
             DecisionResult decision =
                     guard == null ? null : DecisionCalls.readDecisionAnswer(cluster, stream, answer, partition);
             AppendAnswer head = AppendAnswer.read(answer, partition);
@@ -84,9 +90,10 @@ final class EventCalls {
                     position,
                     originalPosition,
                     Map.of(),
-                    List.of(),
+                    List.copyOf(missing),
                     decision,
-                    cluster.getClusterId());
+                    cluster.getClusterId(),
+                    keyFeatures);
         };
         CompletableFuture<AppendResult> appended = recordedOutcome == null
                 ? call.submitWrite(FrameType.APPEND, keyPartition, body, decoder)

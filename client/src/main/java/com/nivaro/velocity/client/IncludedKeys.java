@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Reads the keys of {@link AppendOptions#include}. The event is durable by then, so no failure may fail the call. */
 final class IncludedKeys {
@@ -63,10 +64,13 @@ final class IncludedKeys {
                 result.position(),
                 result.originalPosition(),
                 Collections.unmodifiableMap(included),
-                keyNames.stream()
-                        .filter(keyName -> !included.containsKey(keyName))
+                Stream.concat(
+                                result.missing().stream(),
+                                keyNames.stream().filter(keyName -> !included.containsKey(keyName)))
+                        .distinct()
                         .toList(),
                 result.decision(),
-                result.clusterId());
+                result.clusterId(),
+                result.features());
     }
 }

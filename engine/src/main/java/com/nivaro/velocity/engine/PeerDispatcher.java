@@ -3,6 +3,7 @@ package com.nivaro.velocity.engine;
 import com.nivaro.velocity.engine.context.PeerMessageType;
 import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.engine.delta.ShardDeltas;
+import com.nivaro.velocity.engine.feature.ShardFeatures;
 import com.nivaro.velocity.engine.host.ShardConfig;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -13,12 +14,19 @@ final class PeerDispatcher {
     private final ReplicaSet replicas;
     private final InputClock inputClock;
     private final ShardDeltas deltas;
+    private final ShardFeatures features;
 
-    PeerDispatcher(ShardContext context, ReplicaSet replicas, InputClock inputClock, ShardDeltas deltas) {
+    PeerDispatcher(
+            ShardContext context,
+            ReplicaSet replicas,
+            InputClock inputClock,
+            ShardDeltas deltas,
+            ShardFeatures features) {
         this.context = context;
         this.replicas = replicas;
         this.inputClock = inputClock;
         this.deltas = deltas;
+        this.features = features;
     }
 
     void receivePeerFrame(ByteReader frame) {
@@ -74,6 +82,9 @@ final class PeerDispatcher {
             case REFUSED_WRITES -> replica.getWrites().getForwarder().receiveRefusals(frame, replica.getState());
             case LOG_TIME_REQUEST -> replica.getWrites().receiveLogTimeRequest();
             case BATCH_REQUEST -> replica.getDeltas().receiveBatchRequest(fromNodeId, frame, inputClock.readNanos());
+            case KEY_QUERIES -> features.receiveQueries(fromNodeId, partition, frame);
+            case RETURNED_QUERIES -> features.receiveReturnedQueries(frame);
+            case KEY_VALUES -> features.receiveValues(frame);
             case ANNOUNCEMENTS -> deltas.receiveAnnouncements(fromNodeId, frame, inputClock.readNanos());
         }
     }

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.engine;
 
 import com.nivaro.velocity.engine.context.PollSchedule;
+import com.nivaro.velocity.engine.read.SecondaryKeyReader;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.ArrayList;
@@ -41,6 +42,13 @@ final class ReplicaSet implements AutoCloseable {
             schedule.requestPoll(partition);
         }
         return replica;
+    }
+
+    /** A reader changes nothing, so the replica needs no poll. */
+    @Nullable
+    SecondaryKeyReader findSecondaryKeyReader(int partition) {
+        Replica replica = replicasByPartition[partition];
+        return replica == null ? null : replica.getReads().findSecondaryKeyReader();
     }
 
     /** Throws {@link ErrorCode#WRONG_SHARD} if there is none. */

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.engine;
 
 import com.nivaro.velocity.engine.context.ShardContext;
+import com.nivaro.velocity.engine.feature.ShardFeatures;
 import com.nivaro.velocity.engine.host.ClientSession;
 import com.nivaro.velocity.engine.request.Request;
 import com.nivaro.velocity.engine.request.RequestMeter;
@@ -22,17 +23,20 @@ final class RequestDispatcher {
     private final InputClock inputClock;
     private final RequestMeters meters;
     private final ControlRequests controlRequests;
+    private final ShardFeatures features;
 
     RequestDispatcher(
             ShardContext context,
             ReplicaSet replicas,
             InputClock inputClock,
             RequestMeters meters,
-            StatusReporter statusReporter) {
+            StatusReporter statusReporter,
+            ShardFeatures features) {
         this.context = context;
         this.replicas = replicas;
         this.inputClock = inputClock;
         this.meters = meters;
+        this.features = features;
         controlRequests = new ControlRequests(replicas, statusReporter);
     }
 
@@ -72,8 +76,11 @@ final class RequestDispatcher {
             }
 
             switch (type.getKind()) {
-                case FORWARDED_WRITE, OWNER_WRITE ->
-                    replicas.getReplica(partition).getWrites().receiveWrite(type, request, body, arrivalNanos);
+                case FORWARDED_WRITE, OWNER_WRITE -> {
+                    Replica replica = replicas.getReplica(partition);
+                    request = features.beginCall(type, partition, replica.getState(), request, body, arrivalNanos);
+                    replica.getWrites().receiveWrite(type, request, body, arrivalNanos);
+                }
                 case READ -> replicas.getReplica(partition).getReads().receiveRead(type, request, body, arrivalNanos);
                 case CONTROL -> controlRequests.receiveRequest(type, partition, request, body, arrivalNanos);
                 case METADATA ->

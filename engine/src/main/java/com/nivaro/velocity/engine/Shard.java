@@ -9,6 +9,7 @@ import com.nivaro.velocity.engine.context.PeerMessenger;
 import com.nivaro.velocity.engine.context.SchemaHolder;
 import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.engine.delta.ShardDeltas;
+import com.nivaro.velocity.engine.feature.ShardFeatures;
 import com.nivaro.velocity.engine.host.ClientSession;
 import com.nivaro.velocity.engine.host.RecoveredPartition;
 import com.nivaro.velocity.engine.host.ShardConfig;
@@ -41,6 +42,7 @@ public final class Shard implements AutoCloseable {
     private final ShardHost host;
     private final ShardDeltas deltas;
     private final ReplicaSet replicas;
+    private final ShardFeatures features;
     private final RequestMeters meters;
     private final InputClock inputClock;
     private final StatusReporter statusReporter;
@@ -66,11 +68,12 @@ public final class Shard implements AutoCloseable {
                 random);
         deltas = new ShardDeltas(context, incarnation, nowNanos);
         replicas = new ReplicaSet(config.layout().getPartitionCount(), context.pollSchedule());
+        features = new ShardFeatures(context, deltas.getProofs(), replicas::findSecondaryKeyReader, incarnation);
         meters = new RequestMeters(host);
         inputClock = new InputClock(host::getMonotonicNanos);
         statusReporter = new StatusReporter(context, replicas, meters);
-        requestDispatcher = new RequestDispatcher(context, replicas, inputClock, meters, statusReporter);
-        peerDispatcher = new PeerDispatcher(context, replicas, inputClock, deltas);
+        requestDispatcher = new RequestDispatcher(context, replicas, inputClock, meters, statusReporter, features);
+        peerDispatcher = new PeerDispatcher(context, replicas, inputClock, deltas, features);
         partitions.forEach(this::addReplica);
         nextMeasurementNanos = nowNanos;
     }
@@ -199,7 +202,9 @@ public final class Shard implements AutoCloseable {
             nextMeasurementNanos = Instants.getNextMultiple(nowNanos, MEASUREMENT_INTERVAL_NANOS);
         }
         long deadline = Math.min(nextMeasurementNanos, context.clockSampler().poll(replicas.getPartitions(), nowNanos));
+        deadline = Math.min(deadline, features.beginPoll(nowNanos));
         deadline = Math.min(deadline, replicas.pollReplicas(nowNanos));
+        deadline = Math.min(deadline, features.endPoll(nowNanos));
         deadline = Math.min(deadline, deltas.poll(nowNanos));
         inputClock.recordPoll(nowNanos, deadline);
         return deadline;

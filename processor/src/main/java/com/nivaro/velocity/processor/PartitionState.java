@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor;
 
+import com.nivaro.velocity.processor.aggregate.RecentValues;
 import com.nivaro.velocity.processor.aggregate.WindowInputLog;
 import com.nivaro.velocity.processor.apply.AnswerSink;
 import com.nivaro.velocity.processor.apply.BackfillBatch;
@@ -10,6 +11,8 @@ import com.nivaro.velocity.processor.apply.StreamAppliers;
 import com.nivaro.velocity.processor.command.CommandHandlers;
 import com.nivaro.velocity.processor.delta.Inbox;
 import com.nivaro.velocity.processor.delta.Outbox;
+import com.nivaro.velocity.processor.feature.FeatureRequestParser;
+import com.nivaro.velocity.processor.feature.SecondaryKeyValues;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.StateDigest;
 import com.nivaro.velocity.processor.record.RecordGeneration;
@@ -54,6 +57,7 @@ public final class PartitionState implements AutoCloseable {
     private RequestValidator validator;
     private ReadRequests reads;
     private DeltaEstimator deltaEstimator;
+    private FeatureRequestParser featureParser;
 
     /**
      * Creates an empty state, or restores a checkpoint; its events and window chunks must then be replayed before any other call.
@@ -77,6 +81,7 @@ public final class PartitionState implements AutoCloseable {
         validator = new RequestValidator(partition, partitionCount, components);
         reads = new ReadRequests(validator, components);
         deltaEstimator = new DeltaEstimator(getSchema());
+        featureParser = new FeatureRequestParser(getSchema());
         StreamAppliers streams = new StreamAppliers(components);
         applier = new EntryApplier(components, streams, CommandHandlers.createHandlers(components, streams));
     }
@@ -132,6 +137,19 @@ public final class PartitionState implements AutoCloseable {
         return reads.prepareRead(type, restOfBody);
     }
 
+    /** Returns the parser for the current version of the schema. */
+    public FeatureRequestParser getFeatureParser() {
+        return featureParser;
+    }
+
+    public RecentValues getRecentValues() {
+        return components.windows().getRecentValues();
+    }
+
+    public SecondaryKeyValues getSecondaryKeyValues() {
+        return new SecondaryKeyValues(components.windows());
+    }
+
     /** Returns the value of a record that was put after the last completed checkpoint began, or null. */
     public byte @Nullable [] findRecentRecord(byte[] key) {
         return components.records().findRecord(key);
@@ -155,6 +173,7 @@ public final class PartitionState implements AutoCloseable {
             validator = new RequestValidator(metadata.partition(), metadata.partitionCount(), components);
             reads = new ReadRequests(validator, components);
             deltaEstimator = new DeltaEstimator(getSchema());
+            featureParser = new FeatureRequestParser(getSchema());
         }
     }
 

@@ -241,6 +241,13 @@ final class Simulation implements AutoCloseable {
                 exchanges.stream()
                         .filter(exchange -> exchange.response() instanceof Response.Answer)
                         .count());
+        counts.put(
+                "secondary_features",
+                exchanges.stream()
+                        .filter(exchange -> exchange.response() instanceof Response.Appended answer
+                                && answer.features() != null
+                                && answer.features().merchant() != null)
+                        .count());
         counts.put("ownerships", (long) clients.getHistory().getOwnershipCount());
         return new Result(counts, exchanges);
     }

@@ -1,8 +1,10 @@
 package com.nivaro.velocity.simulator;
 
 import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.protocol.frame.FeatureRequest;
 import com.nivaro.velocity.simulator.cluster.Scheduler;
 import com.nivaro.velocity.simulator.cluster.SimulatedCluster;
+import com.nivaro.velocity.simulator.history.Operation;
 import com.nivaro.velocity.simulator.history.Operation.Append;
 import com.nivaro.velocity.simulator.history.Operation.Bounds;
 import com.nivaro.velocity.simulator.history.Operation.ExcludingAppend;
@@ -25,6 +27,7 @@ final class Workload {
     private static final int CARD_COUNT = 8;
     private static final int MERCHANT_COUNT = 4;
     private static final long READ_TIMEOUT_MILLIS = 150;
+    private static final int[] FEATURES_TIMEOUTS_MILLIS = {0, 3, 15, 100};
 
     private final SimulatedClients clients;
     private final Scheduler scheduler;
@@ -125,13 +128,26 @@ final class Workload {
     }
 
     private void appendCharge(Append charge) {
-        clients.executeWrite(random.nextBoolean() ? charge : new ExcludingAppend(charge), response -> {
+        clients.executeWrite(selectOptions(charge), response -> {
             if (response instanceof Appended && random.nextInt(4) == 0) {
                 readBack(charge, List.of());
             } else {
                 reuseToken(charge, response);
             }
         });
+    }
+
+    /** A third of the ids always have the feature set, and another third mix it with {@code exclude_current}. */
+    private Operation.Write selectOptions(Append charge) {
+        if (random.nextBoolean()) {
+            return charge.id() % 3 == 0
+                    ? charge
+                    : new Operation.FeatureAppend(
+                            charge, FEATURES_TIMEOUTS_MILLIS[charge.id() % FEATURES_TIMEOUTS_MILLIS.length]);
+        }
+        return charge.id() % 3 == 1
+                ? new Operation.FeatureAppend(charge, FeatureRequest.DEFAULT_TIMEOUT_MILLIS)
+                : new ExcludingAppend(charge);
     }
 
     /** Sometimes reads a key of {@code charge} with the token of any kind of answer, alone or merged with the last. */

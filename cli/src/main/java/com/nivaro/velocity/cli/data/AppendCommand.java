@@ -7,6 +7,7 @@ import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.ingest.EventFormat;
 import com.nivaro.velocity.ingest.ValueFormat;
 import com.nivaro.velocity.server.http.ResultJson;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,18 @@ public final class AppendCommand extends ClientCommand {
     @Option(names = "--exclude-current", description = "Print the primary key's aggregates from before the event.")
     private boolean excludeCurrent;
 
+    @Option(
+            names = "--features",
+            paramLabel = "SET",
+            description = "Also print this feature set, from before the event.")
+    private @Nullable String featureSet;
+
+    @Option(
+            names = "--features-timeout",
+            paramLabel = "DURATION",
+            description = "For the set's secondary keys (default: 15ms).")
+    private Duration featuresTimeout = AppendOptions.DEFAULTS.featuresTimeout();
+
     @Option(names = "--decision", paramLabel = "NAME", description = "Guard the event with this decision.")
     private @Nullable String decision;
 
@@ -71,7 +84,11 @@ public final class AppendCommand extends ClientCommand {
         return new Output(ResultJson.toJson(client.append(
                 stream,
                 addDecision(event, arguments),
-                AppendOptions.DEFAULTS.withInclude(includedKeyNames).withExcludeCurrent(excludeCurrent))));
+                AppendOptions.DEFAULTS
+                        .withInclude(includedKeyNames)
+                        .withExcludeCurrent(excludeCurrent)
+                        .withFeatureSet(featureSet)
+                        .withFeaturesTimeout(featuresTimeout))));
     }
 
     private Event addDecision(Event unguarded, FieldArguments arguments) {

@@ -50,7 +50,13 @@ public enum PeerMessageType {
     DELIVERED_CHECKSUM(35),
 
     /** From a replica to its owner: a read waits for log time to advance. The body is empty. */
-    LOG_TIME_REQUEST(37);
+    LOG_TIME_REQUEST(37),
+    /** From the shard that has received appends with a feature set, to a replica of their secondary keys; see {@code KeyQueries}. */
+    KEY_QUERIES(40),
+    /** The reply, to that shard; see {@code KeyQueryResponder}. */
+    KEY_VALUES(41),
+    /** The reply of a replica that is not current: its partition, the number of zones that have been tried, and the queries. */
+    RETURNED_QUERIES(42);
 
     private static final PeerMessageType[] TYPES = values();
 

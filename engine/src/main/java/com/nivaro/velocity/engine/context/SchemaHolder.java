@@ -64,6 +64,11 @@ public final class SchemaHolder {
                 : refusal;
     }
 
+    /** Returns the newest revision of which this shard has told its clients, or 0. */
+    public long getRevision() {
+        return revision;
+    }
+
     private boolean isAheadOf(PartitionState state) {
         return revision > state.getSchema().getRevision();
     }

@@ -10,6 +10,11 @@ public interface ClientSession {
      */
     ByteWriter beginResponse();
 
+    /** Returns the session that this one wraps for a single request, or else this one. */
+    default ClientSession getConnection() {
+        return this;
+    }
+
     /** Returns whether no response can reach the client any more. */
     default boolean isClosed() {
         return false;

@@ -57,6 +57,7 @@ public final class ReadQueue {
     private final SecondaryFreshness secondaryFreshness;
     private final Staleness staleness;
     private final SchemaBarrier schemaBarrier;
+    private final SecondaryKeyReader secondaryKeyReader;
     private final LogTimeRequester logTimeRequester;
     private final QueueAdmission admission;
     private final RecordBudget.Account budget;
@@ -102,6 +103,7 @@ public final class ReadQueue {
         budget = context.readBudget().openAccount();
         state = primaryFreshness.state();
         schemaBarrier = new SchemaBarrier(context.schemas(), state);
+        secondaryKeyReader = new SecondaryKeyReader(staleness, schemaBarrier);
         logTimeRequester =
                 new LogTimeRequester(context, primaryFreshness.ownPartition(), primaryFreshness.raft(), nowNanos);
         nextScanNanos = nowNanos;
@@ -200,6 +202,11 @@ public final class ReadQueue {
         return refusal == null
                 && staleness.isWithin(primaryFreshness, maxStalenessNanos, nowNanos)
                 && staleness.isWithin(secondaryFreshness, maxStalenessNanos, nowNanos);
+    }
+
+    /** Returns null once this queue is closed. */
+    public @Nullable SecondaryKeyReader findSecondaryKeyReader() {
+        return refusal == null ? secondaryKeyReader : null;
     }
 
     public long getSecondaryFreshInstantNanos() {

@@ -22,7 +22,8 @@ public final class QueueAdmission {
     public boolean hasRoom(ClientSession session, int queueWeight) {
         return queueWeight < maxWeight
                 || (queueWeight < maxWeight + maxWeight / RESERVE_DIVISOR
-                        && weightBySession.getOrDefault(session, 0) < maxWeight / SESSION_RESERVE_DIVISOR);
+                        && weightBySession.getOrDefault(session.getConnection(), 0)
+                                < maxWeight / SESSION_RESERVE_DIVISOR);
     }
 
     /** Returns the request to queue in place of {@code request}. It counts until it is answered or abandoned. */
@@ -30,7 +31,7 @@ public final class QueueAdmission {
         if (queueWeight < maxWeight / 2) {
             return request;
         }
-        weightBySession.merge(request.session(), weight, Integer::sum);
+        weightBySession.merge(request.session().getConnection(), weight, Integer::sum);
         return new Request(
                 new CountedSession(request.session(), weight),
                 request.id(),
@@ -83,7 +84,8 @@ public final class QueueAdmission {
         private void releaseWeight() {
             if (!isReleased) {
                 isReleased = true;
-                weightBySession.computeIfPresent(session, (_, total) -> total == weight ? null : total - weight);
+                weightBySession.computeIfPresent(
+                        session.getConnection(), (_, total) -> total == weight ? null : total - weight);
             }
         }
     }

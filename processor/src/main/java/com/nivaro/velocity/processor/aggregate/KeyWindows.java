@@ -351,7 +351,7 @@ public final class KeyWindows implements AutoCloseable {
         return time;
     }
 
-    private void writeKey(AggregatedEvent event, ByteWriter writer) {
+    public void writeKey(AggregatedEvent event, ByteWriter writer) {
         for (int fieldId : keyFieldIds) {
             event.writeText(fieldId, writer);
         }

@@ -44,6 +44,14 @@ public final class RecentValues implements AutoCloseable {
 
     private long eventOffset = -1;
     private long eventTime;
+    private long copiedFirstOffset = -1;
+
+    // The result of the last search: its block, its event, and where that ends in the block.
+    private long foundFirstOffset = -1;
+    private long foundOffset;
+    private long foundTime;
+    private int foundEnd;
+
     private long firstOpenOffset;
     private long lastOpenOffset;
     private long lastOpenTime;
@@ -180,29 +188,38 @@ public final class RecentValues implements AutoCloseable {
 
     private boolean tryLoadEvent(long offset) {
         if (!openBlock.isEmpty() && offset >= firstOpenOffset) {
-            return tryLoadEvent(openBlock, offset);
+            return tryLoadEvent(openBlock, firstOpenOffset, offset);
         }
         Map.Entry<Long, Block> entry = blocksByFirstOffset.floorEntry(offset);
         if (entry == null) {
             return false;
         }
         Block block = entry.getValue();
-        copiedBlock.clear();
-        copiedBlock.reserveBytes(block.length);
-        RawMemory.getBytes(block.address, copiedBlock.getArray(), 0, block.length);
-        return tryLoadEvent(copiedBlock, offset);
+        if (copiedFirstOffset != entry.getKey()) {
+            copiedFirstOffset = entry.getKey();
+            copiedBlock.clear();
+            copiedBlock.reserveBytes(block.length);
+            RawMemory.getBytes(block.address, copiedBlock.getArray(), 0, block.length);
+        }
+        return tryLoadEvent(copiedBlock, copiedFirstOffset, offset);
     }
 
-    private boolean tryLoadEvent(ByteWriter block, long offset) {
-        reader.wrap(block.getArray(), 0, block.getSize()).readByte();
-        long currentOffset = 0;
-        long time = 0;
+    /** First answers ask in the order of their offsets, so a search continues after the previous result. */
+    private boolean tryLoadEvent(ByteWriter block, long firstOffset, long offset) {
+        boolean continues = foundOffset < offset && foundFirstOffset == firstOffset;
+        reader.wrap(block.getArray(), 0, block.getSize()).skipBytes(continues ? foundEnd : 1);
+        long currentOffset = continues ? foundOffset : 0;
+        long time = continues ? foundTime : 0;
         while (reader.hasRemaining() && currentOffset < offset) {
             currentOffset += reader.readVarLong();
             time += reader.readSignedVarLong();
             int length = reader.readVarInt();
             int start = reader.skipBytes(length);
             if (currentOffset == offset) {
+                foundFirstOffset = firstOffset;
+                foundOffset = offset;
+                foundTime = time;
+                foundEnd = start + length;
                 beginEvent(offset, time);
                 event.writeBytes(block.getArray(), start, length);
                 return true;

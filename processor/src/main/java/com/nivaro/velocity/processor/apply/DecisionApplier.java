@@ -218,6 +218,7 @@ public class DecisionApplier {
                     decisionId,
                     DecisionAnswer.beginAnswer(answer, false));
         }
+        events.getFeatureRecorder().recordValues(payload, start, key, event);
         events.aggregateEvent(payload, start, key, header, isRejected ? null : event, verdict.isApproved(), answer);
         if (sink != null && answer != null) {
             sink.endAnswer();

@@ -39,6 +39,7 @@ public final class EntryApplier {
 
     private int stepCount;
     private long epoch;
+    private boolean keepsNextValues;
 
     public EntryApplier(
             PartitionComponents components, StreamAppliers streams, Map<CommandType, CommandHandler> handlers) {
@@ -61,9 +62,10 @@ public final class EntryApplier {
             if (type == CommandType.APPEND || type == CommandType.GUARDED_APPEND) {
                 Step step = addCommandStep(payload, type, start, start + length, sink);
                 step.streamId = windows.decodePrimaryKey(decoder.wrap(payload, start, length), step.key);
-            } else {
+            } else if (type != CommandType.KEEP_VALUES) {
                 scheduler.scheduleCommand(type, scheduledBody.wrap(payload, start, length), sink);
             }
+            keepsNextValues = type == CommandType.KEEP_VALUES;
         }
         applySteps(payload, sink);
         components.flushOutput();
@@ -97,6 +99,7 @@ public final class EntryApplier {
     private Step addCommandStep(byte[] payload, CommandType type, int start, int end, @Nullable AnswerSink sink) {
         Step step = addStep(payload, sink);
         step.type = type;
+        step.keepsValues = keepsNextValues;
         step.start = start;
         step.end = end;
         return step;
@@ -130,6 +133,7 @@ public final class EntryApplier {
             if (type.takesOffset()) {
                 advancePosition();
             }
+            components.progress().setKeepsValues(step.keepsValues);
             if (type == CommandType.APPEND) {
                 components.digest().startHashing();
                 streams.getEventApplier(step.streamId).applyAppend(payload, step.start, step.end, step.key, sink);
@@ -231,6 +235,7 @@ public final class EntryApplier {
         @Nullable
         CommandType type;
 
+        boolean keepsValues;
         int streamId;
         int start;
         int end;

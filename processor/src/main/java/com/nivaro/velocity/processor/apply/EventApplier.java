@@ -23,6 +23,7 @@ public final class EventApplier {
     private final KeyWindows primary;
     private final EventAggregator aggregator;
     private final FirstAnswers firstAnswers;
+    private final FeatureRecorder features;
     private final FieldValues values;
     private final AppendCommand append = new AppendCommand();
     private final ByteReader reader = new ByteReader();
@@ -33,7 +34,12 @@ public final class EventApplier {
         primary = components.windows().getWindows(stream.id(), 0);
         aggregator = new EventAggregator(stream, components);
         firstAnswers = new FirstAnswers(progress, records, components.windows().getRules());
+        features = new FeatureRecorder(stream, components);
         values = new FieldValues(stream.fields());
+    }
+
+    FeatureRecorder getFeatureRecorder() {
+        return features;
     }
 
     EventAggregator getAggregator() {
@@ -58,6 +64,7 @@ public final class EventApplier {
         records.endRecord();
 
         values.loadFields(payload, fields.getOffset(), fields.getRemaining());
+        features.recordValues(payload, start, key, values);
         ByteWriter answer = sink == null ? null : sink.beginAnswer();
         aggregateEvent(payload, start, key, header, values, /* isApproved= */ true, answer);
         if (sink != null && answer != null) {

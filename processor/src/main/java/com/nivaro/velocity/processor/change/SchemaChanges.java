@@ -4,6 +4,7 @@ import com.nivaro.velocity.processor.aggregate.Column;
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
 import com.nivaro.velocity.processor.definition.AggregateDefinition;
 import com.nivaro.velocity.processor.definition.DecisionDefinition;
+import com.nivaro.velocity.processor.definition.FeatureSetDefinition;
 import com.nivaro.velocity.processor.definition.FieldDefinition;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
@@ -14,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists what differs between two consecutive versions of a schema, for an operator. */
@@ -77,6 +79,14 @@ public final class SchemaChanges {
                     previous == null || previous.isDropped() ? null : previous.fingerprint(),
                     decision.isDropped() ? null : decision.fingerprint());
         }
+        Stream.concat(before.featureSets().stream(), after.featureSets().stream())
+                .map(FeatureSetDefinition::name)
+                .distinct()
+                .forEach(name -> addDifference(
+                        "feature set",
+                        after.name() + "." + name,
+                        before.findFeatureSet(name),
+                        after.findFeatureSet(name)));
         addDifference("required_decision", after.name(), before.requiredDecisionIndex(), after.requiredDecisionIndex());
         addDifference("retention", after.name(), before.retentionMillis(), after.retentionMillis());
     }

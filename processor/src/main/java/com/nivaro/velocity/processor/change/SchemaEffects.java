@@ -4,6 +4,7 @@ import com.nivaro.velocity.processor.aggregate.Column;
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
 import com.nivaro.velocity.processor.definition.AggregateDefinition;
 import com.nivaro.velocity.processor.definition.DecisionDefinition;
+import com.nivaro.velocity.processor.definition.FeatureSetDefinition;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.schema.HashAggregates;
@@ -174,6 +175,11 @@ public final class SchemaEffects {
             DecisionDefinition decision = stream.decisions().get(id);
             if (!decision.isDropped() && declared.decisions().get(id).isDropped()) {
                 addEffect(null, "new requests for %s.%s get unknown_decision", stream.name(), decision.name());
+            }
+        }
+        for (FeatureSetDefinition set : stream.featureSets()) {
+            if (declared.findFeatureSet(set.name()) == null) {
+                addEffect(null, "appends to %s that name the feature set %s are refused", stream.name(), set.name());
             }
         }
         if (declared.requiredDecisionIndex() != stream.requiredDecisionIndex()

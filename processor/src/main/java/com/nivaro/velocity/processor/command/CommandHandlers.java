@@ -51,7 +51,7 @@ public final class CommandHandlers {
 
     private @Nullable CommandHandler createHandler(CommandType type) {
         return switch (type) {
-            case APPEND, GUARDED_APPEND -> null;
+            case APPEND, GUARDED_APPEND, KEEP_VALUES -> null;
             case APPEND_WITH_OUTCOME -> requests::applyAppendWithOutcome;
             case DUPLICATE -> requests::applyDuplicate;
             case GUARDED_DUPLICATE -> requests::applyGuardedDuplicate;

@@ -23,6 +23,7 @@ final class StreamParser {
                 "composite_keys",
                 "local_keys",
                 "aggregates",
+                "feature_sets",
                 "state",
                 "decisions",
                 "required_decision",
@@ -50,7 +51,8 @@ final class StreamParser {
                 decisions,
                 DecisionParser.parseRequiredDecision(stream, decisions),
                 retentionMillis,
-                previous != null ? previous.hashAlgorithm() : selectHashAlgorithm(stream));
+                previous != null ? previous.hashAlgorithm() : selectHashAlgorithm(stream),
+                FeatureSetParser.parseFeatureSets(stream, keys));
     }
 
     private static HashAlgorithm selectHashAlgorithm(YamlValue newStream) {

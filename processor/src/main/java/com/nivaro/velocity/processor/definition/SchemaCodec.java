@@ -25,6 +25,9 @@ public final class SchemaCodec {
     private static final int KEY_LIMITS_VALUES = 1;
     private static final int KEY_IS_LOCAL = 2;
 
+    /** From feature level 3, before the code of a stream's hash algorithm, which is never 0. */
+    private static final int FEATURE_SETS_FOLLOW = 0;
+
     // The rules of a filter. Those of release 0.2.0 are 0.
     private static final int FILTER_LEGACY = 1;
     private static final int FILTER_STANDARD = 2;
@@ -130,6 +133,9 @@ public final class SchemaCodec {
                 .writeList(stream.decisions(), DecisionCodec::writeDecision)
                 .writeVarLong(stream.requiredDecisionIndex() + 1L)
                 .writeVarLong(stream.retentionMillis());
+        if (!stream.featureSets().isEmpty()) {
+            writer.writeByte(FEATURE_SETS_FOLLOW).writeList(stream.featureSets(), SchemaCodec::writeFeatureSet);
+        }
         stream.hashAlgorithm().write(writer);
     }
 
@@ -157,6 +163,8 @@ public final class SchemaCodec {
                 reader.readList(new DecisionCodec(fields, stateFields, keys)::readDecision);
         int requiredDecisionIndex = reader.readVarInt() - 1;
         FieldCodec.requireValid(requiredDecisionIndex < decisions.size(), "required decision");
+        long retentionMillis = reader.readVarLong();
+        List<FeatureSetDefinition> featureSets = readFeatureSets(reader, keys);
         return new StreamDefinition(
                 streamId,
                 name,
@@ -165,8 +173,23 @@ public final class SchemaCodec {
                 stateFields,
                 decisions,
                 requiredDecisionIndex,
-                reader.readVarLong(),
-                HashAlgorithm.read(reader));
+                retentionMillis,
+                HashAlgorithm.read(reader),
+                featureSets);
+    }
+
+    private static void writeFeatureSet(FeatureSetDefinition set, ByteWriter writer) {
+        writer.writeString(set.name()).writeList(set.keyIndexes(), (index, out) -> out.writeVarLong(index));
+    }
+
+    private static List<FeatureSetDefinition> readFeatureSets(ByteReader reader, List<KeyDefinition> keys) {
+        if (!reader.hasRemaining() || reader.getArray()[reader.getOffset()] != FEATURE_SETS_FOLLOW) {
+            return List.of();
+        }
+        reader.readByte();
+        return reader.readList(set -> new FeatureSetDefinition(
+                set.readString(),
+                set.readList(key -> FieldCodec.readReference(key, keys).index())));
     }
 
     private static void writeKey(KeyDefinition key, TimeZoneTable zones, ByteWriter writer) {

@@ -13,6 +13,9 @@ public final class SchemaConstructs {
     public static List<String> listUsed(List<StreamDefinition> streams) {
         Set<String> names = new LinkedHashSet<>();
         for (StreamDefinition stream : streams) {
+            if (!stream.featureSets().isEmpty()) {
+                names.add("feature_sets");
+            }
             for (KeyDefinition key : stream.keys()) {
                 if (key.isLocal()) {
                     names.add("local_keys");

@@ -4,6 +4,7 @@ import com.nivaro.velocity.processor.expression.Member;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.hashing.HashAlgorithm;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stream of events. The index of a field, key or decision is its id, and the first key is the primary key.
@@ -22,7 +23,8 @@ public record StreamDefinition(
         List<DecisionDefinition> decisions,
         int requiredDecisionIndex,
         long retentionMillis,
-        HashAlgorithm hashAlgorithm) {
+        HashAlgorithm hashAlgorithm,
+        List<FeatureSetDefinition> featureSets) {
     public static final int NO_DECISION = -1;
 
     /** Events are stored for ever. */
@@ -54,6 +56,13 @@ public record StreamDefinition(
         return keys.get(keyIndex).isDropped() && !hasState(keyIndex);
     }
 
+    public @Nullable FeatureSetDefinition findFeatureSet(String setName) {
+        return featureSets.stream()
+                .filter(set -> set.name().equals(setName))
+                .findFirst()
+                .orElse(null);
+    }
+
     public boolean hasRetention() {
         return retentionMillis != NO_RETENTION;
     }
@@ -70,7 +79,8 @@ public record StreamDefinition(
                 newDecisions,
                 requiredDecisionIndex,
                 retentionMillis,
-                hashAlgorithm);
+                hashAlgorithm,
+                featureSets);
     }
 
     public StreamDefinition withKeys(List<KeyDefinition> newKeys) {
@@ -83,7 +93,8 @@ public record StreamDefinition(
                 decisions,
                 requiredDecisionIndex,
                 retentionMillis,
-                hashAlgorithm);
+                hashAlgorithm,
+                featureSets);
     }
 
     public SchemaDescriptor.Stream toDescriptor() {

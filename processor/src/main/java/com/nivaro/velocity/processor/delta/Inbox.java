@@ -8,10 +8,14 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Map;
 
 /** Makes the delivery of deltas exactly-once: it remembers the last delta that was applied from each source. */
 public final class Inbox {
+    /** A source splits the deltas of a command only where a run is full. Transcoding shrinks that to no less than this. */
+    private static final int MIN_SPLIT_RUN_BYTES = OpenRuns.MAX_RUN_BYTES / 4;
+
     private final int partition;
 
     private final PartitionWindows windows;
@@ -21,6 +25,10 @@ public final class Inbox {
     private final long[] reflectedOffsetBySource;
 
     private final int[] checksumBySource;
+
+    /** The sources whose last applied run is known to end with the last delta of a command. */
+    private final BitSet sourcesWithWholeCommand = new BitSet();
+
     private final BackfillLossDetector lossDetector;
     private final ByteReader uncheckedDeltas = new ByteReader();
 
@@ -57,6 +65,12 @@ public final class Inbox {
 
     public long getDeliveredOffset(int source) {
         return offsetBySource[source];
+    }
+
+    /** Returns an offset of {@code source} such that no delta of a later command has been applied. */
+    public long getMaxAppliedOffset(int source) {
+        long offset = offsetBySource[source];
+        return sourcesWithWholeCommand.get(source) || sequenceBySource[source] == 0 ? offset : offset + 1;
     }
 
     /** Returns the highest offset of {@code source} through which the log shows all deltas to be applied. */
@@ -134,6 +148,7 @@ public final class Inbox {
                 checksumBySource[source] = windows.getRules().isActive() ? run.checksum : DeltaRun.NO_CHECKSUM;
                 sequenceBySource[source] = run.lastSequence;
                 offsetBySource[source] = run.sourceOffset;
+                sourcesWithWholeCommand.set(source, run.getDeltaBytes() < MIN_SPLIT_RUN_BYTES);
                 reflectedOffsetBySource[source] = 0;
                 lossDetector.recordDelivery(source);
                 return true;

@@ -14,7 +14,7 @@ import java.util.zip.CRC32C;
  */
 final class OpenRuns {
     /** A spilled run is one record of the history store, which has at most 4 MiB, and a fetched one is one message. */
-    private static final int MAX_RUN_BYTES = 3 << 20;
+    static final int MAX_RUN_BYTES = 3 << 20;
 
     // The fields of a destination: its last sequence number, 0 or the end of its last run in runs, and its checksum.
     private static final int LAST_SEQUENCE = 0;

@@ -81,6 +81,8 @@ public enum CommandType {
      */
     APPEND_WITH_OUTCOME(36, Offset.NEXT, END_WRITES),
 
+    /** From feature level 3: the new event of the next command has its {@code RecentValues} kept. It takes no answer, and the body is empty. */
+    KEEP_VALUES(37, Offset.NONE, null),
     /** A repeated event with a decision: the sized outcome record, then the body of a {@link #DUPLICATE}. */
     GUARDED_DUPLICATE(32, Offset.NEXT, END_WRITES),
 

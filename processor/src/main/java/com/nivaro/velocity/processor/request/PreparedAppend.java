@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param time the time as sent, or {@link #NO_TIME}
  * @param excludesCurrent whether the answer has the aggregates from before the event
+ * @param keepsValues whether the request names a feature set
  */
 public record PreparedAppend(
         StreamDefinition stream,
@@ -30,6 +31,7 @@ public record PreparedAppend(
         long time,
         byte[] fields,
         boolean excludesCurrent,
+        boolean keepsValues,
         RetentionHorizon horizon)
         implements PreparedWrite {
 
@@ -62,7 +64,7 @@ public record PreparedAppend(
         }
         String violation = findViolation(StreamDefinition.NO_DECISION, timeMillis);
         if (violation == null) {
-            int prefixOffset = CommandType.APPEND.beginCommand(entry);
+            int prefixOffset = beginEventCommand(CommandType.APPEND, entry);
             SizePrefix.endContent(writeAppendHeader(timeMillis, entry).writeBytes(fields), prefixOffset);
         } else {
             CommandType.writeRefusal(ErrorCode.INVALID_INPUT, violation, entry);
@@ -123,6 +125,14 @@ public record PreparedAppend(
                             .formatted(expiredTime);
         }
         return time > timeMillis + Limits.MAX_FUTURE_MILLIS ? FUTURE_MESSAGE : null;
+    }
+
+    /** Like {@link CommandType#beginCommand}, for the command that stores this event. */
+    int beginEventCommand(CommandType type, ByteWriter entry) {
+        if (keepsValues) {
+            SizePrefix.endContent(entry, CommandType.KEEP_VALUES.beginCommand(entry));
+        }
+        return type.beginCommand(entry);
     }
 
     /** Writes the body of the command up to the fields. */

@@ -58,8 +58,8 @@ record PreparedGuardedAppend(
         }
         String violation = append.findViolation(body.decisionIndex(), timeMillis);
         if (violation == null) {
-            int prefixOffset = (recordedReason == null ? CommandType.GUARDED_APPEND : CommandType.APPEND_WITH_OUTCOME)
-                    .beginCommand(entry);
+            int prefixOffset = append.beginEventCommand(
+                    recordedReason == null ? CommandType.GUARDED_APPEND : CommandType.APPEND_WITH_OUTCOME, entry);
             if (recordedReason != null) {
                 entry.writeString(recordedReason);
             }

@@ -82,7 +82,8 @@ record Transition(List<StreamDefinition> serving, List<StreamDefinition> declare
                         DecisionDefinition::toDropped),
                 before.requiredDecisionIndex(),
                 before.retentionMillis(),
-                before.hashAlgorithm());
+                before.hashAlgorithm(),
+                before.featureSets());
     }
 
     private static List<FieldDefinition> extendFields(List<FieldDefinition> before, List<FieldDefinition> after) {

@@ -16,6 +16,7 @@ public final class ApplyProgress {
     private long previousLogTime;
     private long entryTime;
     private boolean isTimeUncertain;
+    private boolean keepsValues;
 
     public long getEpoch() {
         return epoch;
@@ -50,6 +51,19 @@ public final class ApplyProgress {
     /** Applies a {@code CommandType#UNCERTAIN_TIME}. */
     public void markTimeUncertain() {
         isTimeUncertain = true;
+    }
+
+    public boolean isTimeUncertain() {
+        return isTimeUncertain;
+    }
+
+    /** Returns whether a {@code CommandType#KEEP_VALUES} precedes the command being applied. */
+    public boolean keepsValues() {
+        return keepsValues;
+    }
+
+    public void setKeepsValues(boolean value) {
+        keepsValues = value;
     }
 
     /** Writes the loaded totals of {@code key}, marked as incomplete if the time of this entry is uncertain. */

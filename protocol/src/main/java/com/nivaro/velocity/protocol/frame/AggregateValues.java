@@ -87,6 +87,15 @@ public final class AggregateValues {
         writer.writeByte(TAG_TEXT).writeBytes(text.getArray(), 0, text.getSize());
     }
 
+    /** Consumes the tag of the next value if that is a {@code signed} integer without a mark, and returns whether it is. */
+    public static boolean tryReadLongTag(ByteReader reader) {
+        boolean isLong = reader.hasRemaining() && reader.getArray()[reader.getOffset()] == TAG_INT64;
+        if (isLong) {
+            reader.readByte();
+        }
+        return isLong;
+    }
+
     /** Converts a 128-bit two's complement integer. */
     public static BigInteger toBigInteger(long low, long high) {
         return BigInteger.valueOf(high).shiftLeft(Long.SIZE).add(new BigInteger(Long.toUnsignedString(low)));

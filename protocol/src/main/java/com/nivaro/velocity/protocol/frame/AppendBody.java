@@ -5,6 +5,9 @@ import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The body of an {@code APPEND}: its encoder, and a reusable view of one body that allocates nothing. The view checks the
@@ -15,6 +18,9 @@ public final class AppendBody {
 
     private int streamId;
     private int flags;
+    private int featureSetOffset;
+    private int featureSetLength;
+    private int featureTimeoutMillis;
     private int idOffset;
     private int idSize;
     private int keyOffset;
@@ -31,10 +37,23 @@ public final class AppendBody {
      */
     public static ByteWriter beginBody(
             ByteWriter body, int streamId, long time, boolean excludesCurrent, boolean hasDecision) {
-        return body.writeVarLong(streamId)
+        return beginBody(body, streamId, time, excludesCurrent, hasDecision, null);
+    }
+
+    /** Starts a body whose answer begins with a {@link FeatureAnswer}, unless {@code features} is null. */
+    public static ByteWriter beginBody(
+            ByteWriter body,
+            int streamId,
+            long time,
+            boolean excludesCurrent,
+            boolean hasDecision,
+            @Nullable FeatureRequest features) {
+        body.writeVarLong(streamId)
                 .writeByte((time == NO_TIME ? 0 : RequestFlags.HAS_TIME)
                         | (excludesCurrent ? RequestFlags.EXCLUDE_CURRENT : 0)
-                        | (hasDecision ? RequestFlags.HAS_DECISION : 0));
+                        | (hasDecision ? RequestFlags.HAS_DECISION : 0)
+                        | (features == null ? 0 : RequestFlags.HAS_FEATURES));
+        return features == null ? body : body.writeString(features.setName()).writeVarLong(features.timeoutMillis());
     }
 
     public static ByteWriter writeTime(ByteWriter body, long time) {
@@ -55,6 +74,9 @@ public final class AppendBody {
     public AppendBody read(ByteReader body) {
         streamId = body.readVarInt();
         flags = RequestFlags.readFlags(body, RequestFlags.ALL_APPEND_FLAGS);
+        if (hasFeatures()) {
+            readFeatureRequest(body);
+        }
         idOffset = body.getOffset();
         idSize = PackedText.validate(body);
         keyOffset = body.getOffset();
@@ -75,6 +97,16 @@ public final class AppendBody {
         return this;
     }
 
+    /** Returns a reader at the append in the body of a request, or null if {@code type} has none. {@code body} is not advanced. */
+    public static @Nullable ByteReader findBody(FrameType type, ByteReader body) {
+        if (type != FrameType.APPEND_WITH_OUTCOME) {
+            return type == FrameType.APPEND ? body : null;
+        }
+        ByteReader append = new ByteReader(body.getArray(), body.getOffset(), body.getRemaining());
+        RecordedOutcome.read(append);
+        return append;
+    }
+
     /** Returns whether {@code body}, which is not advanced, has one of the {@link RequestFlags}. A truncated one has none. */
     public static boolean hasFlag(ByteReader body, int flag) {
         byte[] array = body.getArray();
@@ -92,6 +124,29 @@ public final class AppendBody {
 
     public boolean excludesCurrent() {
         return (flags & RequestFlags.EXCLUDE_CURRENT) != 0;
+    }
+
+    /** Returns whether the body has a {@link FeatureRequest}. Otherwise its members are undefined. */
+    public boolean hasFeatures() {
+        return (flags & RequestFlags.HAS_FEATURES) != 0;
+    }
+
+    /** Returns whether {@code name}, in UTF-8, is that of the feature set. {@code array} has the body. */
+    public boolean namesFeatureSet(byte[] array, byte[] name) {
+        return Arrays.equals(array, featureSetOffset, featureSetOffset + featureSetLength, name, 0, name.length);
+    }
+
+    public int getFeatureTimeoutMillis() {
+        return featureTimeoutMillis;
+    }
+
+    /** Returns null unless {@link #hasFeatures}. {@code array} has the body. */
+    public @Nullable FeatureRequest createFeatureRequest(byte[] array) {
+        return hasFeatures()
+                ? new FeatureRequest(
+                        new String(array, featureSetOffset, featureSetLength, StandardCharsets.UTF_8),
+                        featureTimeoutMillis)
+                : null;
     }
 
     public int getIdOffset() {
@@ -137,5 +192,18 @@ public final class AppendBody {
 
     public int getParametersLength() {
         return parametersLength;
+    }
+
+    private void readFeatureRequest(ByteReader body) {
+        featureSetLength = body.readVarInt();
+        featureSetOffset = body.skipBytes(featureSetLength);
+        featureTimeoutMillis = body.readVarInt();
+        if (featureSetLength > FeatureRequest.MAX_NAME_BYTES
+                || featureTimeoutMillis > FeatureRequest.MAX_TIMEOUT_MILLIS) {
+            throw new VelocityException(
+                    ErrorCode.INVALID_INPUT,
+                    "the name of a feature set must have at most %s bytes, and features_timeout_ms must be at most %s"
+                            .formatted(FeatureRequest.MAX_NAME_BYTES, FeatureRequest.MAX_TIMEOUT_MILLIS));
+        }
     }
 }

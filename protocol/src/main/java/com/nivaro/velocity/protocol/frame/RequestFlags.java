@@ -10,7 +10,8 @@ public final class RequestFlags {
     public static final int HAS_TIME = 1;
     public static final int EXCLUDE_CURRENT = 2;
     public static final int HAS_DECISION = 4;
-    public static final int ALL_APPEND_FLAGS = HAS_TIME | EXCLUDE_CURRENT | HAS_DECISION;
+    public static final int HAS_FEATURES = 8;
+    public static final int ALL_APPEND_FLAGS = HAS_TIME | EXCLUDE_CURRENT | HAS_DECISION | HAS_FEATURES;
 
     // Of READ_AGGREGATES.
     public static final int LIST_SOURCES = 1;

@@ -111,7 +111,12 @@ public final class UnroutedRequest {
         AppendBody append = new AppendBody().read(input);
         byte[] array = input.getArray();
         AppendBody.beginBody(
-                        body, append.getStreamId(), append.getTime(), append.excludesCurrent(), append.hasDecision())
+                        body,
+                        append.getStreamId(),
+                        append.getTime(),
+                        append.excludesCurrent(),
+                        append.hasDecision(),
+                        append.createFeatureRequest(array))
                 .writeBytes(array, append.getIdOffset(), append.getKeyOffset() - append.getIdOffset());
         copyKey(
                 new ByteReader(array, append.getKeyOffset(), append.getKeyEndOffset() - append.getKeyOffset()),

@@ -12,6 +12,7 @@ import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.access.Access;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.FeatureRequest;
 import com.nivaro.velocity.protocol.input.IdempotencyKeys;
 import com.nivaro.velocity.server.network.CallerClocks;
 import com.nivaro.velocity.server.security.Caller;
@@ -193,7 +194,7 @@ final class ApiHandler {
         }
         boolean includesKeys = !append.include().isEmpty() || !options.include().isEmpty();
         try {
-            if (includesKeys) {
+            if (includesKeys || options.featureSet() != null) {
                 access.authorizeInclude(caller, stream);
             }
             if (append.hasRecordedOutcome()) {
@@ -303,7 +304,13 @@ final class ApiHandler {
         return new AppendOptions(
                 ProcessPauses.shortenTimeout(target.getTimeout(DEFAULT_TIMEOUT_MILLIS + batchSize), channel),
                 target.getValues("include"),
-                target.getBoolean("exclude_current"));
+                target.getBoolean("exclude_current"),
+                target.getValue("features"),
+                Duration.ofMillis(target.getLong(
+                        "features_timeout_ms",
+                        0,
+                        FeatureRequest.MAX_TIMEOUT_MILLIS,
+                        FeatureRequest.DEFAULT_TIMEOUT_MILLIS)));
     }
 
     private static ReadOptions getReadOptions(RequestTarget target, ClockCheck clock) {

@@ -4,6 +4,7 @@ import com.nivaro.velocity.client.Aggregates;
 import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.DecisionResult;
 import com.nivaro.velocity.client.EventResult;
+import com.nivaro.velocity.client.KeyFeatures;
 import com.nivaro.velocity.client.ReadResult;
 import com.nivaro.velocity.client.StateResult;
 import com.nivaro.velocity.client.StoredEvent;
@@ -38,13 +39,15 @@ final class ResultCharge {
         return switch (result) {
             case String text -> VALUE_BYTES + text.length();
             case Map<?, ?> members -> members.size() * MAP_ENTRY_BYTES + sumBytes(members.values());
-            case Aggregates aggregates -> sumBytes(aggregates.getValues().values());
+            case Aggregates aggregates -> ValueSizes.sumBytes(aggregates);
             case AppendResult append ->
                 estimateBytes(append.aggregates())
                         + estimateBytes(append.included())
-                        + (long) append.included().size() * INCLUDED_ANSWER_BYTES
+                        + sumBytes(append.features().values())
+                        + (long) (append.included().size() + append.features().size()) * INCLUDED_ANSWER_BYTES
                         + (long) append.missing().size() * Long.BYTES
                         + estimateBytes(append.decision());
+            case KeyFeatures features -> estimateBytes(features.aggregates());
             case DecisionResult decision -> estimateBytes(decision.values()) + estimateBytes(decision.state());
             case ReadResult read -> estimateBytes(read.aggregates()) + estimateBytes(read.sources());
             case EventResult read -> estimateBytes(read.event());
@@ -108,5 +111,31 @@ final class ResultCharge {
             byteCount += estimateBytes(value);
         }
         return byteCount;
+    }
+
+    /** Adds up the values of a key without decoding them into objects that would stay in memory. */
+    private static final class ValueSizes implements Aggregates.Visitor {
+        private long byteCount;
+
+        static long sumBytes(Aggregates aggregates) {
+            ValueSizes sizes = new ValueSizes();
+            aggregates.forEachValue(sizes);
+            return sizes.byteCount;
+        }
+
+        @Override
+        public void visitLong(String name, long value) {
+            byteCount += VALUE_BYTES;
+        }
+
+        @Override
+        public void visitDouble(String name, double value) {
+            byteCount += VALUE_BYTES;
+        }
+
+        @Override
+        public void visitObject(String name, @Nullable Object value) {
+            byteCount += estimateBytes(value);
+        }
     }
 }

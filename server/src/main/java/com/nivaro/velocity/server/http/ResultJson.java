@@ -1,11 +1,11 @@
 package com.nivaro.velocity.server.http;
 
-import com.nivaro.velocity.client.Aggregates;
 import com.nivaro.velocity.client.Answer;
 import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.ClusterStatus;
 import com.nivaro.velocity.client.DecisionResult;
 import com.nivaro.velocity.client.EventResult;
+import com.nivaro.velocity.client.KeyFeatures;
 import com.nivaro.velocity.client.OutcomePage;
 import com.nivaro.velocity.client.ReadAnswer;
 import com.nivaro.velocity.client.ReadResult;
@@ -77,8 +77,7 @@ public final class ResultJson {
                 json.writeNumberProperty("partition", position.partition())
                         .writeNumberProperty("epoch", position.epoch())
                         .writeNumberProperty("offset", position.offset());
-            case Aggregates aggregates ->
-                aggregates.getNames().forEach(name -> writeMember(json, name, aggregates.getValue(name)));
+            case KeyFeatures features -> writeFeatures(json, features);
             case AppendResult result -> writeAppend(json, result);
             case ReadResult result -> writeRead(json, result);
             case EventResult result -> writeEvent(json, result);
@@ -104,17 +103,9 @@ public final class ResultJson {
         }
     }
 
-    private static JsonGenerator writeMember(JsonGenerator json, String name, @Nullable Object value) {
+    static JsonGenerator writeMember(JsonGenerator json, String name, @Nullable Object value) {
         writeValue(json.writeName(name), value);
         return json;
-    }
-
-    private static JsonGenerator writeAggregates(JsonGenerator json, Aggregates aggregates) {
-        writeMember(json, "aggregates", aggregates);
-        if (!aggregates.getIncompleteNames().isEmpty()) {
-            writeMember(json, "incomplete", aggregates.getIncompleteNames());
-        }
-        return aggregates.getCappedNames().isEmpty() ? json : writeMember(json, "capped", aggregates.getCappedNames());
     }
 
     private static void writeAppend(JsonGenerator json, AppendResult result) {
@@ -124,19 +115,33 @@ public final class ResultJson {
             writeOutcome(json, decision);
             writeUpdatedValues(json, decision);
         }
-        writeAggregates(json, result.aggregates()).writeNumberProperty("as_of", result.asOf());
+        AggregatesJson.writeMembers(json, result.aggregates()).writeNumberProperty("as_of", result.asOf());
         writePositionAndToken(json, result);
         if (result.isDuplicate()) {
             writeMember(json, "original_position", result.originalPosition());
         }
-        if (!result.included().isEmpty() || !result.missing().isEmpty()) {
+        // A result does not tell which option has asked for a missing key.
+        boolean hasMissingKey = !result.missing().isEmpty();
+        if (!result.features().isEmpty() || hasMissingKey) {
+            writeMember(json, "features", result.features());
+        }
+        if (!result.included().isEmpty() || (hasMissingKey && result.features().isEmpty())) {
             writeMember(json, "included", result.included());
+        }
+        if (!result.features().isEmpty() || !result.included().isEmpty() || hasMissingKey) {
             writeMember(json, "missing", result.missing());
         }
     }
 
+    private static void writeFeatures(JsonGenerator json, KeyFeatures features) {
+        writeMember(AggregatesJson.writeMembers(json, features.aggregates()), "position", features.position())
+                .writeNumberProperty("as_of", features.asOf())
+                .writeBooleanProperty("stale", features.stale())
+                .writeNumberProperty("staleness_ms", features.stalenessMillis());
+    }
+
     private static void writeRead(JsonGenerator json, ReadResult result) {
-        writeAggregates(json, result.aggregates());
+        AggregatesJson.writeMembers(json, result.aggregates());
         writeFreshness(json, result);
         if (!result.missingSources().isEmpty()) {
             writeMember(json, "missing_sources", result.missingSources());

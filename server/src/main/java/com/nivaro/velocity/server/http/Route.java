@@ -6,9 +6,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The method, path and query parameters of each operation. In a path, {@code *} matches any one segment. */
 enum Route {
-    APPEND(HttpMethod.POST, "/v1/streams/*/events", "include exclude_current min_position"),
+    APPEND(
+            HttpMethod.POST,
+            "/v1/streams/*/events",
+            "include exclude_current features features_timeout_ms min_position"),
     READ_KEY(HttpMethod.GET, "/v1/streams/*/keys/*/*", "min_position max_staleness_ms sources allow_partial"),
-    APPEND_BATCH(HttpMethod.POST, "/v1/streams/*/events/batch", "include exclude_current min_position"),
+    APPEND_BATCH(
+            HttpMethod.POST,
+            "/v1/streams/*/events/batch",
+            "include exclude_current features features_timeout_ms min_position"),
     READ_KEYS(HttpMethod.POST, "/v1/streams/*/keys/read", "min_position max_staleness_ms sources allow_partial"),
     READ_EVENT(HttpMethod.GET, "/v1/streams/*/keys/*/*/events/*", "min_position max_staleness_ms"),
     READ_STATE(HttpMethod.GET, "/v1/streams/*/keys/*/*/state", "min_position max_staleness_ms"),

@@ -75,7 +75,7 @@ final class RouteAccess {
         return caller;
     }
 
-    /** {@code include} makes the embedded client read secondary keys on behalf of an append. */
+    /** {@code include} and {@code features} read other keys on behalf of an append. */
     void authorizeInclude(Caller caller, String stream) {
         security.requireAccess(caller, Access.READ_STREAM, stream, describeOperation(Route.APPEND));
     }

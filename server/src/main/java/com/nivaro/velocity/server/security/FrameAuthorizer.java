@@ -10,9 +10,11 @@ import com.nivaro.velocity.protocol.access.Access;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.frame.AppendBody;
 import com.nivaro.velocity.protocol.frame.BackupTicket;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.ReadBounds;
+import com.nivaro.velocity.protocol.frame.RequestFlags;
 import com.nivaro.velocity.protocol.frame.RequestHeader;
 import com.nivaro.velocity.protocol.frame.Responses;
 import java.util.EnumSet;
@@ -76,6 +78,8 @@ public final class FrameAuthorizer {
             Access access = isMark && partition == ClusterLayout.METADATA_PARTITION
                     ? Access.APPEND_TO_STREAM
                     : type.getAccess();
+            // A feature set reads other keys on behalf of an append.
+            boolean mayLackFeatureRole = type == FrameType.APPEND && !Access.READ_STREAM.isGrantedBy(wildcardRoleMask);
             if (access == Access.ADMINISTER_CLUSTER) {
                 security.requireAccess(caller, access, Principal.ALL_STREAMS, describeOperation(type));
                 security.recordAdminAction(caller, describeOperation(type), describeAction(type, partition, reader));
@@ -83,11 +87,15 @@ public final class FrameAuthorizer {
                     security.recordBackupCaller(BackupTicket.read(reader), caller);
                 }
             } else if (access.isGrantedBy(access.isPerStream() ? wildcardRoleMask : combinedRoleMask)) {
-                if (!isMark) {
+                if (!isMark && !mayLackFeatureRole) {
                     unconditionalTypes.add(type);
                 }
             } else {
                 authorizeStream(type, access, reader);
+            }
+            if (mayLackFeatureRole && AppendBody.hasFlag(body, RequestFlags.HAS_FEATURES)) {
+                authorizeStream(
+                        type, Access.READ_STREAM, reader.wrap(body.getArray(), body.getOffset(), body.getRemaining()));
             }
             return true;
         } catch (VelocityException refusal) {

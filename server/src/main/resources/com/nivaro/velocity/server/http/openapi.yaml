@@ -35,13 +35,15 @@ paths:
       operationId: appendEvent
       tags: [events]
       summary: Append an event, and get its primary key's aggregates
-      description: Needs role `append`, and `read` for `include`. Safe to repeat with the same `id` and content.
+      description: Needs role `append`, and `read` for `include` and `features`. Safe to repeat with the same `id` and content.
       parameters:
         - $ref: "#/components/parameters/stream"
         - $ref: "#/components/parameters/timeout_ms"
         - $ref: "#/components/parameters/caller_time"
         - $ref: "#/components/parameters/include"
         - $ref: "#/components/parameters/exclude_current"
+        - $ref: "#/components/parameters/features"
+        - $ref: "#/components/parameters/features_timeout_ms"
         - $ref: "#/components/parameters/min_position"
       requestBody:
         required: true
@@ -64,6 +66,8 @@ paths:
         - $ref: "#/components/parameters/caller_time"
         - $ref: "#/components/parameters/include"
         - $ref: "#/components/parameters/exclude_current"
+        - $ref: "#/components/parameters/features"
+        - $ref: "#/components/parameters/features_timeout_ms"
         - $ref: "#/components/parameters/min_position"
       requestBody:
         required: true
@@ -364,6 +368,16 @@ components:
         Returns the aggregates from before the event. A duplicate has those of the first answer, or none if that call
         lacked this option or is more than 24 hours old; its included keys are missing.
       schema: {type: boolean, default: false}
+    features:
+      name: features
+      in: query
+      description: The name of a feature set. The answer has the aggregates of each of its keys from before the event.
+      schema: {type: string}
+    features_timeout_ms:
+      name: features_timeout_ms
+      in: query
+      description: A secondary key of the feature set that is not ready this long after the request's arrival is in `missing`.
+      schema: {type: integer, minimum: 0, maximum: 10000, default: 15}
 
   responses:
     Problem:
@@ -507,10 +521,24 @@ components:
             position: {$ref: "#/components/schemas/Position"}
             token: {$ref: "#/components/schemas/Token"}
             original_position: {$ref: "#/components/schemas/Position", description: Of a duplicate.}
+            features: {type: object, additionalProperties: {$ref: "#/components/schemas/KeyFeatures"}}
             included: {type: object, additionalProperties: {$ref: "#/components/schemas/AggregatesAnswer"}}
             missing:
               $ref: "#/components/schemas/Names"
-              description: Included keys that were not ready by the deadline, or that the event has no value for.
+              description: Keys of the feature set and included keys that were not ready in time, or that the event has no value for.
+      unevaluatedProperties: false
+    KeyFeatures:
+      type: object
+      description: The aggregates of one key of a feature set. They never include the event itself.
+      allOf:
+        - $ref: "#/components/schemas/AggregateMembers"
+        - type: object
+          required: [position, as_of, stale, staleness_ms]
+          properties:
+            position: {$ref: "#/components/schemas/Position"}
+            as_of: {$ref: "#/components/schemas/Time"}
+            stale: {type: boolean, description: False only if the values reflect everything acknowledged before the call.}
+            staleness_ms: {$ref: "#/components/schemas/Count"}
       unevaluatedProperties: false
     AggregatesAnswer:
       type: object

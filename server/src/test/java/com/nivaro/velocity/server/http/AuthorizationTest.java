@@ -153,6 +153,8 @@ class AuthorizationTest {
         sendHttp("append", "POST", events, body.formatted("")).requireOk();
         sendHttp("append", "POST", events + "?include=merchant", body.formatted(""))
                 .requireProblem(403, "forbidden", "role read");
+        sendHttp("append", "POST", events + "?features=any", body.formatted(""))
+                .requireProblem(403, "forbidden", "role read");
         String batch = "{'events':[%s]}".formatted(body.formatted(",'include':['merchant']"));
         assertThat(sendHttp("append", "POST", events + "/batch", batch).body())
                 .contains("forbidden")
@@ -165,6 +167,9 @@ class AuthorizationTest {
                                     STREAM, createEvent("b1"), AppendOptions.DEFAULTS.withInclude(List.of("merchant")))
                             .missing())
                     .containsExactly("merchant");
+            assertRefused(
+                    () -> appender.append(STREAM, createEvent("b2"), AppendOptions.DEFAULTS.withFeatureSet("any")),
+                    ErrorCode.FORBIDDEN);
             assertRefused(() -> appender.read(STREAM, "merchant", "m"), ErrorCode.FORBIDDEN);
             assertRefused(() -> appender.decide(STREAM, refund.with("amount", 2)), ErrorCode.FORBIDDEN);
             assertThat(decider.decide(STREAM, refund.with("amount", 1)).approved())

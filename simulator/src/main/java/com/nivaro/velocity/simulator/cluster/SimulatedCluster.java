@@ -37,8 +37,10 @@ public final class SimulatedCluster implements AutoCloseable {
                 mutable_fields:
                   refunded: {type: int, default: 0}
                 primary_key: card
+                local_keys: {card_merchant: [card, merchant]}
+                feature_sets: {all: {keys: [card, merchant, card_merchant]}}
                 aggregates:
-                  card:
+                  card: &card_aggregates
                     short_count: {function: count, window: %1$sms}
                     short_spend: {function: sum, field: amount, window: %1$sms}
                     long_count: {function: count, window: %2$sms}
@@ -62,6 +64,7 @@ public final class SimulatedCluster implements AutoCloseable {
                     smallest: {function: min, field: amount, window: %1$sms}
                     largest: {function: max, field: amount, window: %1$sms, resolution: %3$sms}
                     cards: {function: count_distinct, field: card, window: %1$sms, cap: %4$s}
+                  card_merchant: *card_aggregates
                 decisions:
                   refund:
                     target: event

@@ -93,6 +93,7 @@ final class ErrorChecker {
         if (operation instanceof Write) {
             Object payload = switch (operation) {
                 case ExcludingAppend(Append append) -> append;
+                case Operation.FeatureAppend request -> request.append();
                 case Bind(Refund refund) -> new Binding(refund.idempotencyKey(), refund.card());
                 default -> operation;
             };

@@ -83,14 +83,19 @@ public final class HistoryChecker {
             List<Operation> unansweredAttempts,
             ClockTolerance clocks) {
         HistoryChecker checker = new HistoryChecker(new Model(exchanges, submittedAppends), clocks);
-        Stream.concat(
+        List<Operation> effectiveAttempts = Stream.concat(
                         unansweredAttempts.stream(),
                         exchanges.stream()
                                 .filter(HistoryChecker::mayHaveApplied)
                                 .map(Exchange::operation))
-                .filter(Append.class::isInstance)
+                .toList();
+        effectiveAttempts.stream()
+                .filter(operation -> !(operation instanceof ExcludingAppend))
+                .map(Operation::findAppend)
+                .filter(Objects::nonNull)
                 .forEach(checker.includingAppends::add);
         exchanges.forEach(checker::checkExchange);
+        new FeatureSetChecker(checker.model, clocks, checker::getSeenOffset, effectiveAttempts).checkAnswers(exchanges);
         ErrorChecker.checkErrors(exchanges, unansweredAttempts, checker.model);
     }
 

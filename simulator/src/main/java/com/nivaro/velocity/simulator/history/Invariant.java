@@ -35,6 +35,10 @@ public enum Invariant {
     P6_ONE_OWNER_PER_EPOCH,
     /** An append with {@code exclude_current} has the position, time and values of its first answer, or no values. */
     P4_RETRY_REPLAYS_FIRST_ANSWER,
+    /** The primary and local keys of a feature set are those just before the event, and every retry gets the same. */
+    P4_FEATURES_PRECEDE_EVENT,
+    /** A secondary key of a feature set has the values of some events before the event, and of all that its staleness promises. */
+    P4_SECONDARY_FEATURES_EXCLUDE_EVENT,
     /** A refused attempt has no effect, a conflict is final, and only the documented errors leave a binding. */
     ERRORS_KEEP_THEIR_PROMISES,
     /** A valid request is not refused as invalid. */

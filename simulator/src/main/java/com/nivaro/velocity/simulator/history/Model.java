@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,6 +94,17 @@ final class Model {
         return new StoredEvent(charge.time(), charge.position(), append.merchant(), append.amount(), refunded);
     }
 
+    /** Returns the offsets of {@code charge} and of its approved refunds. */
+    LongStream streamEffectOffsets(Charge charge) {
+        return LongStream.concat(
+                LongStream.of(charge.position().offset()),
+                decisionsByKey.values().stream()
+                        .filter(decision ->
+                                decision.refund().eventId() == charge.append().id()
+                                        && decision.outcome().isApproved())
+                        .mapToLong(decision -> decision.outcome().position().offset()));
+    }
+
     /** Returns the sum of the approved refunds of {@code charge} up to {@code offset} of its partition. */
     long getRefunded(Charge charge, long offset) {
         return Objects.requireNonNull(findEvent(charge.append().id(), offset)).refunded();
@@ -106,7 +118,7 @@ final class Model {
                 computeTotals(charges, asOf), FunctionModel.computeValues(charges, refundedAmounts, asOf, isMerchant));
     }
 
-    private static List<Long> computeTotals(List<Charge> charges, long asOf) {
+    static List<Long> computeTotals(List<Charge> charges, long asOf) {
         List<Long> values = new ArrayList<>();
         for (long window : new long[] {SimulatedCluster.SHORT_WINDOW_MILLIS, SimulatedCluster.LONG_WINDOW_MILLIS}) {
             long count = 0;

@@ -12,7 +12,12 @@ public sealed interface Operation {
 
     /** Returns the charge that this operation appends, or null. */
     default @Nullable Append findAppend() {
-        return this instanceof ExcludingAppend(Append append) ? append : this instanceof Append append ? append : null;
+        return switch (this) {
+            case Append append -> append;
+            case ExcludingAppend(Append append) -> append;
+            case FeatureAppend request -> request.append();
+            default -> null;
+        };
     }
 
     /** An operation that only the owner serves. */
@@ -45,6 +50,14 @@ public sealed interface Operation {
 
     /** Appends a charge with {@code exclude_current}, which is not part of its payload. */
     record ExcludingAppend(Append append) implements Write {
+        @Override
+        public String getRoutingKey() {
+            return append.card();
+        }
+    }
+
+    /** Appends a charge with the feature set of all keys, which is not part of its payload. */
+    record FeatureAppend(Append append, int featuresTimeoutMillis) implements Write {
         @Override
         public String getRoutingKey() {
             return append.card();

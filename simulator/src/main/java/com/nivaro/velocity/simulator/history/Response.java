@@ -76,8 +76,23 @@ public sealed interface Response {
     /** Answers a read of the feed; {@code timelines} count outcomes. */
     record FeedPage(List<Outcome> outcomes, FeedHistory history) implements Response {}
 
-    /** Answers an append; {@code original} is where the event took effect. */
-    record Appended(Position position, long asOf, boolean isDuplicate, Position original, AggregateList aggregates)
+    /** One key of a feature set. */
+    record KeyValues(ReadHeader header, AggregateList aggregates) {}
+
+    /** The keys of a feature set. A missing one is null. */
+    record Features(
+            @Nullable KeyValues card,
+            @Nullable KeyValues merchant,
+            @Nullable KeyValues cardMerchant) {}
+
+    /** Answers an append; {@code original} is where the event took effect. {@code features} is null unless it has asked for them. */
+    record Appended(
+            Position position,
+            long asOf,
+            boolean isDuplicate,
+            Position original,
+            AggregateList aggregates,
+            @Nullable Features features)
             implements Answer, HasAggregates {}
 
     /** Answers an {@link Operation.ExpiringAppend}. */

@@ -17,6 +17,7 @@ import com.nivaro.velocity.protocol.frame.BindingAnswer;
 import com.nivaro.velocity.protocol.frame.DecisionAnswer;
 import com.nivaro.velocity.protocol.frame.DecisionRequestBody;
 import com.nivaro.velocity.protocol.frame.EncodedOutcome;
+import com.nivaro.velocity.protocol.frame.FeatureRequest;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.RequestFlags;
 import com.nivaro.velocity.protocol.frame.RequestHeader;
@@ -29,6 +30,7 @@ import com.nivaro.velocity.simulator.history.Operation.Bounds;
 import com.nivaro.velocity.simulator.history.Operation.ConfirmDisks;
 import com.nivaro.velocity.simulator.history.Operation.ExcludingAppend;
 import com.nivaro.velocity.simulator.history.Operation.ExpiringAppend;
+import com.nivaro.velocity.simulator.history.Operation.FeatureAppend;
 import com.nivaro.velocity.simulator.history.Operation.FenceDecisions;
 import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
 import com.nivaro.velocity.simulator.history.Operation.ReadEvent;
@@ -41,7 +43,9 @@ import com.nivaro.velocity.simulator.history.Response.Bound;
 import com.nivaro.velocity.simulator.history.Response.Decided;
 import com.nivaro.velocity.simulator.history.Response.Done;
 import com.nivaro.velocity.simulator.history.Response.EventLookup;
+import com.nivaro.velocity.simulator.history.Response.Features;
 import com.nivaro.velocity.simulator.history.Response.FeedPage;
+import com.nivaro.velocity.simulator.history.Response.KeyValues;
 import com.nivaro.velocity.simulator.history.Response.Outcome;
 import com.nivaro.velocity.simulator.history.Response.ReadHeader;
 import com.nivaro.velocity.simulator.history.Response.Refusal;
@@ -57,6 +61,7 @@ import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes requests and decodes responses as {@code docs/internals/protocol.md} gives them, for the simulator's schema. */
 public final class WireFormat {
@@ -92,7 +97,7 @@ public final class WireFormat {
     /** Returns a whole frame. */
     public static byte[] encodeRequest(Operation operation, long requestId, int partition, long timeoutMillis) {
         FrameType type = switch (operation) {
-            case Append _, ExcludingAppend _, ExpiringAppend _ -> FrameType.APPEND;
+            case Append _, ExcludingAppend _, FeatureAppend _, ExpiringAppend _ -> FrameType.APPEND;
             case Bind _ -> FrameType.BIND;
             case Refund _ -> FrameType.DECIDE;
             case ReadAggregates _ -> FrameType.READ_AGGREGATES;
@@ -105,8 +110,10 @@ public final class WireFormat {
         ByteWriter writer = new ByteWriter();
         int prefixOffset = RequestHeader.beginRequest(writer, type, requestId, partition, timeoutMillis);
         switch (operation) {
-            case Append append -> writeAppend(append, false, writer);
-            case ExcludingAppend(Append append) -> writeAppend(append, true, writer);
+            case Append append -> writeAppend(append, false, null, writer);
+            case ExcludingAppend(Append append) -> writeAppend(append, true, null, writer);
+            case FeatureAppend(Append append, int featuresTimeoutMillis) ->
+                writeAppend(append, false, new FeatureRequest("all", featuresTimeoutMillis), writer);
             case ExpiringAppend append -> {
                 AppendBody.beginBody(writer, EXPIRING_STREAM, append.time(), false, false);
                 PackedText.write(writer, formatIdentity(append.id()));
@@ -145,9 +152,10 @@ public final class WireFormat {
             return new Refusal(ErrorCode.fromWireCode(status), reader.readString(), reader.readVarInt());
         }
         Response response = switch (operation) {
-            case Append _, ExcludingAppend _ -> readAppended(partition, reader);
+            case Append _, ExcludingAppend _ -> readAppended(partition, null, reader);
+            case FeatureAppend _ -> readAppended(partition, readFeatures(reader), reader);
             case ExpiringAppend _ -> {
-                Appended answer = readAppended(partition, reader);
+                Appended answer = readAppended(partition, null, reader);
                 yield new Stored(answer.position(), answer.isDuplicate());
             }
             case Bind _ -> {
@@ -179,10 +187,12 @@ public final class WireFormat {
         return response;
     }
 
-    private static void writeAppend(Append append, boolean excludesCurrent, ByteWriter writer) {
+    private static void writeAppend(
+            Append append, boolean excludesCurrent, @Nullable FeatureRequest features, ByteWriter writer) {
         long time = append.time() == Append.NO_TIME ? AppendBody.NO_TIME : append.time();
         PackedText.write(
-                AppendBody.beginBody(writer, STREAM, time, excludesCurrent, false), formatIdentity(append.id()));
+                AppendBody.beginBody(writer, STREAM, time, excludesCurrent, false, features),
+                formatIdentity(append.id()));
         PackedText.write(writer, append.card());
         AppendBody.writeTime(writer, time);
         PackedText.write(writer.writeVarLong(2L * MERCHANT_FIELD + 1), append.merchant());
@@ -206,7 +216,20 @@ public final class WireFormat {
                                 out.writeVarLong(position.partition()).writeVarLong(position.offset()));
     }
 
-    private static Appended readAppended(int partition, ByteReader reader) {
+    private static Features readFeatures(ByteReader reader) {
+        @Nullable KeyValues[] keys = new KeyValues[reader.readCount()];
+        for (int count = keys.length; count > 0; count--) {
+            int keyIndex = reader.readVarInt();
+            ByteReader content = new ByteReader(reader.readSizedBytes());
+            if (content.hasRemaining()) {
+                keys[keyIndex] = new KeyValues(readHeader(content.readVarInt(), content), readValues(content));
+                content.requireEnd();
+            }
+        }
+        return new Features(keys[0], keys[1], keys[2]);
+    }
+
+    private static Appended readAppended(int partition, @Nullable Features features, ByteReader reader) {
         AppendAnswer answer = AppendAnswer.read(reader, partition);
         Position original = answer.originalPosition();
         return new Appended(
@@ -214,7 +237,8 @@ public final class WireFormat {
                 answer.asOf(),
                 original != null,
                 original == null ? answer.position() : original,
-                readValues(reader));
+                readValues(reader),
+                features);
     }
 
     private static Outcome convertOutcome(EncodedOutcome outcome) {

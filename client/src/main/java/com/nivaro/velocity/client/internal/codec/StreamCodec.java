@@ -94,6 +94,14 @@ public final class StreamCodec {
         return current.descriptor.isSecondaryKey(keyIndex);
     }
 
+    public String getKeyName(int keyIndex) {
+        List<String> names = current.keyNames;
+        if (keyIndex >= names.size()) {
+            throw new MalformedDataException("unknown key index=%s".formatted(keyIndex));
+        }
+        return names.get(keyIndex);
+    }
+
     public List<String> getAggregateNames(int keyIndex) {
         return current.descriptor.keys().get(keyIndex).aggregateNames();
     }

@@ -1,0 +1,203 @@
+package com.nivaro.velocity.engine.feature;
+
+import com.nivaro.velocity.engine.context.Instants;
+import com.nivaro.velocity.engine.context.PeerMessageType;
+import com.nivaro.velocity.engine.context.ShardContext;
+import com.nivaro.velocity.engine.delta.SourceProofs;
+import com.nivaro.velocity.engine.read.SecondaryKeyReader;
+import com.nivaro.velocity.processor.format.SizePrefix;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Answers the {@link KeyQueries} for the replicas of one shard, and keeps their proofs recent while queries arrive.
+ *
+ * <p>A {@link PeerMessageType#KEY_VALUES} has the {@code var} revision of the replica's schema. Each reply then has the
+ * {@code i64} id of its call, its {@code var} slot, a {@code bool} that is false if a fresher reply may follow, a {@code var} offset
+ * after which no event of the call's partition is reflected, and the {@code var} length and content of a key of a {@link FeatureAnswer}.
+ */
+final class KeyQueryResponder {
+    /** A staleness up to this needs no closer look. */
+    private static final long TARGET_STALENESS_MILLIS = 15;
+
+    private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+    // Rounds continue at a longer interval after the last query, because the delta of the next one can overtake a new
+    // round.
+    private static final long IDLE_ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+    private static final long IDLE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long ROUND_LINGER_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    /** After rounds have resumed, queries wait this long for the first. A later proof means a fault, which waiting does not cure. */
+    private static final long FIRST_ROUND_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private static final int PREFETCH_COUNT = 16;
+    private static final int MAX_MESSAGE_BYTES = 128 * 1024;
+
+    private record Batch(
+            int partition, int originNodeId, int originPartition, int triedZoneCount, List<KeyQuery> queries) {
+        Batch withQueries(List<KeyQuery> newQueries) {
+            return new Batch(partition, originNodeId, originPartition, triedZoneCount, newQueries);
+        }
+    }
+
+    /** Queries that have a preliminary reply, and get the final one once {@code round} is confirmed. */
+    private record HeldBatch(Batch batch, long round) {}
+
+    private final ShardContext context;
+    private final SourceProofs proofs;
+    private final ReplicaLookup replicas;
+    private final List<Batch> batches = new ArrayList<>();
+    private final List<HeldBatch> heldBatches = new ArrayList<>();
+    private final ByteWriter replies = new ByteWriter();
+    private long roundsEndNanos = Instants.NEVER;
+    private long firstRoundDeadlineNanos = Instants.NEVER;
+    private long nextRoundNanos;
+
+    KeyQueryResponder(ShardContext context, SourceProofs proofs, ReplicaLookup replicas) {
+        this.context = context;
+        this.proofs = proofs;
+        this.replicas = replicas;
+    }
+
+    /** Queues the queries until the next poll, whose reading of the clocks their staleness needs. */
+    void receiveQueries(int fromNodeId, int partition, ByteReader body) {
+        Batch batch = new Batch(partition, fromNodeId, context.readPartition(body), body.readByte(), new ArrayList<>());
+        while (body.hasRemaining()) {
+            batch.queries.add(KeyQuery.read(context, body));
+        }
+        batches.add(batch);
+    }
+
+    /** Answers the queued queries, and returns the next deadline. It precedes the polls of the replicas, which can apply their events. */
+    long answerQueries(long nowNanos) {
+        if (!batches.isEmpty()) {
+            if (nowNanos >= roundsEndNanos) {
+                firstRoundDeadlineNanos = nowNanos + FIRST_ROUND_TIMEOUT_NANOS;
+                nextRoundNanos = nowNanos;
+            }
+            roundsEndNanos = nowNanos + ROUND_LINGER_NANOS;
+            batches.forEach(batch -> answerBatch(batch, nowNanos));
+            batches.clear();
+        }
+        if (nowNanos >= roundsEndNanos) {
+            return Instants.NO_DEADLINE;
+        }
+        if (nowNanos >= nextRoundNanos) {
+            proofs.requestRound();
+            boolean isIdle = roundsEndNanos - nowNanos < ROUND_LINGER_NANOS - IDLE_DELAY_NANOS;
+            nextRoundNanos =
+                    Instants.getNextMultiple(nowNanos, isIdle ? IDLE_ROUND_INTERVAL_NANOS : ROUND_INTERVAL_NANOS);
+        }
+        return nextRoundNanos;
+    }
+
+    /** Gives the held queries their final reply, if that is due. */
+    void answerHeldQueries(long nowNanos) {
+        if (!heldBatches.isEmpty()) {
+            heldBatches.removeIf(held -> tryAnswerHeld(held, nowNanos));
+        }
+    }
+
+    private void answerBatch(Batch batch, long nowNanos) {
+        SecondaryKeyReader reader = replicas.findReader(batch.partition);
+        if (reader == null || !reader.canAnswer(nowNanos)) {
+            returnBatch(batch);
+            return;
+        }
+        long commonMillis = reader.measureStalenessMillis(nowNanos);
+        List<KeyQuery> queries = batch.queries;
+        List<KeyQuery> heldQueries = new ArrayList<>();
+        for (int start = 0; start < queries.size(); start += PREFETCH_COUNT) {
+            int end = Math.min(start + PREFETCH_COUNT, queries.size());
+            for (int index = start; index < end; index++) {
+                reader.prefetchKey(queries.get(index).key());
+            }
+            for (int index = start; index < end; index++) {
+                KeyQuery query = queries.get(index);
+                long stalenessMillis = commonMillis <= TARGET_STALENESS_MILLIS
+                        ? commonMillis
+                        : reader.measureStalenessMillis(query.key(), nowNanos);
+                boolean isFinal = stalenessMillis <= TARGET_STALENESS_MILLIS || nowNanos >= firstRoundDeadlineNanos;
+                addReply(batch, query, reader, stalenessMillis, isFinal);
+                if (!isFinal) {
+                    heldQueries.add(query);
+                }
+            }
+        }
+        sendReplies(batch, reader);
+        if (!heldQueries.isEmpty()) {
+            heldBatches.add(new HeldBatch(batch.withQueries(heldQueries), proofs.requestRound()));
+        }
+    }
+
+    /** Returns whether every query of {@code held} has its final reply. */
+    private boolean tryAnswerHeld(HeldBatch held, long nowNanos) {
+        Batch batch = held.batch;
+        SecondaryKeyReader reader = replicas.findReader(batch.partition);
+        if (reader == null || !reader.canAnswer(nowNanos)) {
+            returnBatch(batch);
+            return true;
+        }
+        batch.queries.removeIf(query -> {
+            boolean isConfirmed = reader.isConfirmed(query.key(), held.round);
+            boolean isDue = isConfirmed || nowNanos >= firstRoundDeadlineNanos;
+            if (isDue) {
+                addReply(
+                        batch,
+                        query,
+                        reader,
+                        isConfirmed ? 0 : reader.measureStalenessMillis(query.key(), nowNanos),
+                        true);
+            }
+            return isDue;
+        });
+        sendReplies(batch, reader);
+        return batch.queries.isEmpty();
+    }
+
+    /** The origin asks the next zone itself, because this node may be cut off from that. */
+    private void returnBatch(Batch batch) {
+        if (canReachOrigin(batch)) {
+            ByteWriter message = context.messenger()
+                    .beginMessage(PeerMessageType.RETURNED_QUERIES, batch.originNodeId, batch.originPartition)
+                    .writeVarLong(batch.partition)
+                    .writeByte(batch.triedZoneCount + 1);
+            batch.queries.forEach(query -> query.write(message));
+            context.messenger().endMessage();
+        }
+    }
+
+    private void addReply(
+            Batch batch, KeyQuery query, SecondaryKeyReader reader, long stalenessMillis, boolean isFinal) {
+        long maxSourceOffset = reader.getState().getInbox().getMaxAppliedOffset(query.source());
+        replies.writeLong(query.callId()).writeVarLong(query.slot()).writeBoolean(isFinal);
+        int prefixOffset = SizePrefix.beginContent(replies.writeVarLong(maxSourceOffset));
+        if (stalenessMillis != SecondaryKeyReader.UNKNOWN_STALENESS) {
+            reader.writeKey(query.key(), stalenessMillis, replies);
+        }
+        SizePrefix.endContent(replies, prefixOffset);
+        if (replies.getSize() >= MAX_MESSAGE_BYTES) {
+            sendReplies(batch, reader);
+        }
+    }
+
+    private void sendReplies(Batch batch, SecondaryKeyReader reader) {
+        if (!replies.isEmpty() && canReachOrigin(batch)) {
+            context.messenger()
+                    .beginMessage(PeerMessageType.KEY_VALUES, batch.originNodeId, batch.originPartition)
+                    .writeVarLong(reader.getState().getSchema().getRevision())
+                    .writeBytes(replies.getArray(), 0, replies.getSize());
+            context.messenger().endMessage();
+        }
+        replies.clear();
+    }
+
+    private boolean canReachOrigin(Batch batch) {
+        return context.getLayout().findNode(batch.originNodeId) != null
+                && context.messenger().isWritable(batch.originNodeId);
+    }
+}
