@@ -29,6 +29,7 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 | | Detecting clocks that are wrong together | [Callers' clocks](design/caller-clocks.md) |
 | | When a node halts | [Halts](design/halts.md) |
 | Loss and restore | Backups and the scrub | [Backup](design/backup.md) |
+| | Copying what a replica has missed | [Catch-up](design/catch-up.md) |
 | | Timelines, tokens and feed cursors | [Lineage](design/lineage.md) |
 | | Detecting a lost token or cursor position | [Epoch history](design/epoch-history.md) |
 | | Lost tokens and cursors after a rollback | [Epoch history](design/epoch-history.md) |

@@ -41,6 +41,8 @@ class RecentEpochsTest {
                 decisions: {touch: {target: key}}
             """, "s.yaml");
 
+    private static final LineageAncestry ANCESTRY = new LineageAncestry(SCHEMA, 0, 1);
+
     private final Requests requests = new Requests(SCHEMA, 0);
     private PartitionState state = new PartitionState(SCHEMA, 0, 1, 1, null);
     private long epoch = 1;
@@ -156,6 +158,62 @@ class RecentEpochsTest {
 
         assertThat(state.hasLostOffset(keptOffset + 1)).isTrue();
         assertThat(state.findRestoreProblem()).isNull();
+    }
+
+    @Test
+    void continuesACheckpointThroughElectionsAndRecordedRestarts() {
+        addOutcome();
+        byte[] older = takeCheckpoint();
+        for (epoch++; epoch <= 150; epoch++) {
+            if (epoch % 10 == 0) {
+                skipOffsets();
+            }
+            addOutcome();
+        }
+        byte[] newer = takeCheckpoint();
+        skipOffsets();
+
+        assertThat(ANCESTRY.isContinuation(older, newer)).isTrue();
+        assertThat(ANCESTRY.isContinuation(newer, older)).isFalse();
+        // The table is full, so it may have lost an earlier restart.
+        assertThat(ANCESTRY.isContinuation(older, takeCheckpoint())).isFalse();
+        assertThat(ANCESTRY.isContinuation(newer, takeCheckpoint())).isTrue();
+    }
+
+    @Test
+    void continuesNoCheckpointThatARollbackOrAcceptedDataLossHasLost() {
+        long keptOffset = addOutcome();
+        byte[] snapshot = takeCheckpoint();
+        addOutcome();
+        byte[] lost = takeCheckpoint();
+
+        restoreCheckpoint(snapshot);
+        epoch++;
+        skipOffsets();
+        assertThat(ANCESTRY.isContinuation(lost, takeCheckpoint())).isFalse();
+        assertThat(ANCESTRY.isContinuation(snapshot, takeCheckpoint())).isTrue();
+
+        restoreCheckpoint(snapshot);
+        epoch += Timelines.EPOCHS_PER_TIMELINE;
+        applyEntry(entry ->
+                PartitionLineage.writeForkCommand(CommandType.START_TIMELINE, new UUID(2, 2), keptOffset, entry));
+        assertThat(ANCESTRY.isContinuation(lost, takeCheckpoint())).isFalse();
+    }
+
+    @Test
+    void continuesNoCheckpointFromBeforeTheRecording() {
+        try (var unrecorded = new PartitionState(SCHEMA, 0, 1, 1, null)) {
+            byte[] older = unrecorded.beginCheckpoint().encodeMetadata();
+
+            assertThat(ANCESTRY.canBeContinued(older)).isFalse();
+            assertThat(ANCESTRY.isContinuation(older, takeCheckpoint())).isFalse();
+        }
+    }
+
+    private byte[] takeCheckpoint() {
+        byte[] metadata = state.beginCheckpoint().encodeMetadata();
+        state.completeCheckpoint();
+        return metadata;
     }
 
     private void reportPosition(long offset) {

@@ -146,8 +146,16 @@ public final class Checkpointer {
     private boolean isDue(long nowNanos) {
         return raft.getAppliedIndex() > checkpointIndex
                 && (!waiters.isEmpty()
-                        || (!isPaused && (requestedIndex > checkpointIndex || nowNanos >= nextCheckpointNanos))
+                        || (!isPaused
+                                && (requestedIndex > checkpointIndex
+                                        || isRequestedByPeer()
+                                        || nowNanos >= nextCheckpointNanos))
                         || state.getUncheckpointedBytes() >= thresholdBytes);
+    }
+
+    private boolean isRequestedByPeer() {
+        long index = storage.getRequestedCheckpointIndex();
+        return index > checkpointIndex && index <= raft.getAppliedIndex();
     }
 
     private void scheduleCheckpoint(double fraction, long nowNanos) {

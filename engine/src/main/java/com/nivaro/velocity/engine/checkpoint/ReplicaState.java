@@ -219,7 +219,8 @@ public final class ReplicaState implements AutoCloseable {
         flagWriter.invalidateFlags();
         checkpointer.refuseWaiters(createFetchRefusal());
         listener.onStateUnusable(createFetchRefusal());
-        storage.fetchCheckpoint(sourceNodeId, raft.getMinimumFetchIndex(), this::completeFetch);
+        storage.fetchCheckpoint(
+                sourceNodeId, raft.getMinimumFetchIndex(), quarantineReason == null, this::completeFetch);
     }
 
     private void completeFetch(@Nullable RestoredCheckpoint checkpoint) {

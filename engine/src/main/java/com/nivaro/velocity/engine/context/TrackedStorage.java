@@ -87,8 +87,17 @@ public final class TrackedStorage implements PartitionStorage {
     }
 
     @Override
-    public void fetchCheckpoint(int sourceNodeId, long minimumIndex, Consumer<@Nullable RestoredCheckpoint> callback) {
-        storage.fetchCheckpoint(sourceNodeId, minimumIndex, trackWork(callback));
+    public void fetchCheckpoint(
+            int sourceNodeId,
+            long minimumIndex,
+            boolean trustsOwnRecords,
+            Consumer<@Nullable RestoredCheckpoint> callback) {
+        storage.fetchCheckpoint(sourceNodeId, minimumIndex, trustsOwnRecords, trackWork(callback));
+    }
+
+    @Override
+    public long getRequestedCheckpointIndex() {
+        return storage.getRequestedCheckpointIndex();
     }
 
     @Override

@@ -38,8 +38,19 @@ public interface PartitionStorage {
     /**
      * Replaces this replica's checkpoint, durably, by one of {@code sourceNodeId} at {@code minimumIndex} or later. On
      * failure the callback gets null and the old checkpoint is intact.
+     *
+     * @param trustsOwnRecords whether the records of the old checkpoint may be kept, so that only later ones are copied
      */
-    void fetchCheckpoint(int sourceNodeId, long minimumIndex, Consumer<@Nullable RestoredCheckpoint> callback);
+    void fetchCheckpoint(
+            int sourceNodeId,
+            long minimumIndex,
+            boolean trustsOwnRecords,
+            Consumer<@Nullable RestoredCheckpoint> callback);
+
+    /** Returns the lowest log index of a checkpoint that a peer wants to copy, or 0. */
+    default long getRequestedCheckpointIndex() {
+        return 0;
+    }
 
     /** See {@code RaftHost#saveReplica}. It must not run at the same time as {@link #fetchCheckpoint}. */
     void saveReplica(long firstIndex, LogPosition end, Consumer<Boolean> callback);

@@ -183,7 +183,11 @@ final class BenchmarkShard implements ShardHost, ClientSession, PartitionStorage
     }
 
     @Override
-    public void fetchCheckpoint(int sourceNodeId, long minimumIndex, Consumer<@Nullable RestoredCheckpoint> callback) {
+    public void fetchCheckpoint(
+            int sourceNodeId,
+            long minimumIndex,
+            boolean trustsOwnRecords,
+            Consumer<@Nullable RestoredCheckpoint> callback) {
         throw new UnsupportedOperationException("no replica of the benchmark lags");
     }
 

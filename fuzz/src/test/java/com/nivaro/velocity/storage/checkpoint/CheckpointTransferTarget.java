@@ -9,6 +9,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.Pacer;
+import com.nivaro.velocity.storage.history.HistoryState;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 
 /** Feeds both ends of a transfer with messages that have valid checksums. Each may fail only with an IOException. */
 public final class CheckpointTransferTarget implements FuzzTarget {
@@ -34,12 +36,11 @@ public final class CheckpointTransferTarget implements FuzzTarget {
         List<TransferFile> files = List.of(new TransferFile("manifest", 3), new TransferFile("segment-1-0", 0));
         return List.of(
                 Inputs.joinMessages(
-                        new ByteWriter()
-                                .writeList(files, (file, out) -> new CheckpointSnapshot.Offer(file, 0).writeTo(out)),
+                        new ByteWriter().writeList(files, (file, out) -> new Offer(file, 0).writeTo(out)),
                         new ByteWriter().writeLong(1),
                         encodeBytes(1, 2, 3)),
                 Inputs.joinMessages(
-                        encodeBytes(CheckpointSender.VERSION, 1), encodeBytes(1), encodeBytes(0), encodeBytes(1)));
+                        encodeBytes(TransferRequest.FILES_VERSION, 1), encodeBytes(1), encodeBytes(0), encodeBytes(1)));
     }
 
     @Override
@@ -51,23 +52,24 @@ public final class CheckpointTransferTarget implements FuzzTarget {
         }
         Directories.deleteRecursively(directory);
         Path outgoing = Files.createDirectories(directory.resolve("outgoing"));
-        Files.write(outgoing.resolve("manifest"), new byte[3]);
-        try {
-            new CheckpointReceiver(directory.resolve("incoming"))
-                    .receiveSnapshot(
+        Manifest.createEmpty(0, HistoryState.createEmpty(1, 1, new SplittableRandom(1)))
+                .writeTo(outgoing, pacer);
+        try (var storage = new CheckpointStorage(directory.resolve("state"), CheckpointOptions.createUnpaced(1))) {
+            storage.openPartition(0)
+                    .getTransfers()
+                    .receiveCheckpoint(
                             new ByteArrayInputStream(encoded.toByteArray()),
                             OutputStream.nullOutputStream(),
-                            0,
-                            0,
-                            null,
-                            pacer,
-                            _ -> {});
+                            ReceiveOptions.createForFiles(0),
+                            pacer);
         } catch (IOException refusal) {
             assertThat(refusal).isNotInstanceOf(DamagedStoreException.class);
         }
-        assertThat(directory.toFile().list()).isSubsetOf("incoming", "outgoing");
+        assertThat(directory.toFile().list()).isSubsetOf("state", "outgoing");
+        assertThat(directory.resolve("state/partition-0").toFile().list())
+                .isSubsetOf("manifest", "store-1", "incoming");
         try {
-            new CheckpointSender(Directories::deleteRecursively)
+            new CheckpointSender(0, Directories::deleteRecursively)
                     .sendSnapshot(
                             new ByteArrayInputStream(encoded.toByteArray()),
                             OutputStream.nullOutputStream(),

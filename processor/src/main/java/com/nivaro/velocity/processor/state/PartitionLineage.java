@@ -170,6 +170,14 @@ public final class PartitionLineage {
                 : PositionStatus.LOST;
     }
 
+    /**
+     * Returns true only if this history has every command of {@code older}, which was committed up to {@code olderOffset}.
+     * Only a fork, or a restart from old disks, loses committed commands.
+     */
+    public boolean continuesFrom(PartitionLineage older, long olderOffset) {
+        return forks.equals(older.forks) && epochs.continuesFrom(older.epochs, olderOffset);
+    }
+
     /** Gives up whatever was lost before {@code offset}. */
     public void acceptLostOffsets(long offset) {
         acceptedOffset = epochs.isRecording() ? offset : 0;

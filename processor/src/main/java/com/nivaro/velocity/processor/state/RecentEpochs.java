@@ -77,6 +77,19 @@ public final class RecentEpochs {
                 .orElse(0);
     }
 
+    /** Returns whether every restart that {@code older} does not know of is recorded, and has kept {@code olderOffset}. */
+    boolean continuesFrom(RecentEpochs older, long olderOffset) {
+        List<EndedEpoch> restarts =
+                endedEpochs.stream().filter(EndedEpoch::precedesRestart).toList();
+        boolean mayHaveEvictedOne =
+                restarts.size() == MAX_EPOCHS_PER_KIND && !older.endedEpochs.contains(restarts.getFirst());
+        return isRecording
+                && older.isRecording
+                && !mayHaveEvictedOne
+                && restarts.stream()
+                        .allMatch(epoch -> epoch.lastOffset >= olderOffset || older.endedEpochs.contains(epoch));
+    }
+
     Stream<LostOffsets.Range> streamGaps() {
         return endedEpochs.stream().map(epoch -> new LostOffsets.Range(epoch.lastOffset, epoch.nextOffset));
     }

@@ -1,5 +1,7 @@
 package com.nivaro.velocity.server.storage;
 
+import com.nivaro.velocity.processor.state.ReplicaFlag;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
@@ -9,7 +11,10 @@ import com.nivaro.velocity.server.network.NetworkContext;
 import com.nivaro.velocity.server.network.peer.NodeHello;
 import com.nivaro.velocity.server.network.peer.NodeSocket;
 import com.nivaro.velocity.server.network.peer.PeerWatchdog;
+import com.nivaro.velocity.storage.checkpoint.DamagedSourceException;
+import com.nivaro.velocity.storage.checkpoint.ReceiveOptions;
 import com.nivaro.velocity.storage.file.Pacer;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -49,6 +54,7 @@ public final class CheckpointTransfers {
     private final Map<Integer, Semaphore> permitsBySource = new ConcurrentHashMap<>();
 
     private final AtomicLong repairCount = new AtomicLong();
+    private final AtomicLong receivedBytes = new AtomicLong();
 
     public CheckpointTransfers(
             NetworkContext context, Map<Integer, StoredPartition> partitions, StorageThreads threads) {
@@ -59,6 +65,7 @@ public final class CheckpointTransfers {
 
     public void addCounters(Map<String, Long> counters) {
         counters.put("rebuilt_replica_count", repairCount.get());
+        counters.put("copied_bytes", receivedBytes.get());
     }
 
     /** Serves one transfer in the background. */
@@ -76,7 +83,10 @@ public final class CheckpointTransfers {
     }
 
     /** Returns whether a checkpoint was received and verified. The store is unchanged. Blocks. */
-    boolean fetchCheckpoint(StoredPartition target, int sourceNodeId, long minimumIndex) throws InterruptedException {
+    boolean fetchCheckpoint(StoredPartition target, int requestedNodeId, ReceiveOptions options, FetchProgress progress)
+            throws InterruptedException {
+        int sourceNodeId = progress.selectSource(
+                requestedNodeId, isUrgent(target.partition(), context.config().nodeId()), MonotonicClock.nanoTime());
         List<Semaphore> acquired = new ArrayList<>();
         try {
             Semaphore sourcePermit = permitsBySource.computeIfAbsent(sourceNodeId, _ -> new Semaphore(1, true));
@@ -88,13 +98,14 @@ public final class CheckpointTransfers {
                     }
                 }
             }
-            return receiveCheckpoint(target, sourceNodeId, minimumIndex);
+            return receiveCheckpoint(target, sourceNodeId, options, progress);
         } finally {
             acquired.forEach(Semaphore::release);
         }
     }
 
-    private boolean receiveCheckpoint(StoredPartition target, int sourceNodeId, long minimumIndex) {
+    private boolean receiveCheckpoint(
+            StoredPartition target, int sourceNodeId, ReceiveOptions options, FetchProgress progress) {
         InetSocketAddress address = context.addresses().findAddress(sourceNodeId);
         // The source can have failed while this fetch was queued.
         if (address == null || !context.peerMonitor().isReachable(sourceNodeId)) {
@@ -103,11 +114,13 @@ public final class CheckpointTransfers {
         LOGGER.info("fetching a checkpoint of partition {} from node {}", target.partition(), sourceNodeId);
 
         int timeoutMillis = timeouts.getTimeoutMillis(sourceNodeId);
+        long startNanos = MonotonicClock.nanoTime();
+        var attemptBytes = new AtomicLong();
         try (SocketChannel channel = SocketChannel.open();
                 var _ = new PeerWatchdog(context.peerMonitor(), sourceNodeId, channel)) {
             Socket socket = NodeSocket.connectChannel(
                     channel, address, context.view().getKnownNode(sourceNodeId), context.tls(), timeoutMillis);
-            InputStream input = socket.getInputStream();
+            InputStream input = countBytes(socket.getInputStream(), attemptBytes);
             OutputStream output = socket.getOutputStream();
             output.write(context.hello()
                     .createFrame(new Hello(Hello.Role.CHECKPOINT_TRANSFER, 0), sourceNodeId)
@@ -115,15 +128,25 @@ public final class CheckpointTransfers {
                     .toByteArray());
             NodeHello.requireAcceptance(NodeSocket.readFrame(input, NodeHello.MAX_FRAME_BYTES));
             Pacer pacer = createPacer(target, context.config().nodeId());
-            boolean isReceived = target.store().getTransfers().receiveCheckpoint(input, output, minimumIndex, pacer);
+            boolean isReceived = target.store().getTransfers().receiveCheckpoint(input, output, options, pacer);
             if (isReceived) {
                 timeouts.recordSuccess(sourceNodeId);
-                LOGGER.info("received a checkpoint of partition {} from node {}", target.partition(), sourceNodeId);
+                progress.forgetSource();
+                LOGGER.info(
+                        "received a checkpoint of partition {} from node {} in {} bytes",
+                        target.partition(),
+                        sourceNodeId,
+                        attemptBytes.get());
             }
             return isReceived;
         } catch (IOException | MalformedDataException failure) {
             if (failure instanceof SocketTimeoutException) {
                 timeouts.recordExpiry(sourceNodeId, timeoutMillis);
+            }
+            if (failure instanceof DamagedSourceException) {
+                progress.forgetSource();
+            } else {
+                progress.recordFailure(sourceNodeId, attemptBytes.get(), startNanos, MonotonicClock.nanoTime());
             }
             LOGGER.warn(
                     "cannot fetch partition {} from node {}: {}", target.partition(), sourceNodeId, failure.toString());
@@ -131,11 +154,24 @@ public final class CheckpointTransfers {
         }
     }
 
+    private InputStream countBytes(InputStream input, AtomicLong attemptBytes) {
+        return new FilterInputStream(input) {
+            @Override
+            public int read(byte[] target, int offset, int length) throws IOException {
+                int byteCount = in.read(target, offset, length);
+                attemptBytes.addAndGet(Math.max(0, byteCount));
+                receivedBytes.addAndGet(Math.max(0, byteCount));
+                return byteCount;
+            }
+        };
+    }
+
     private void sendCheckpoint(ChannelStreams streams, int receiverNodeId) {
         try (streams;
                 var _ = new PeerWatchdog(context.peerMonitor(), receiverNodeId, streams::close)) {
             StoredPartition source = partitions.get(readInt(streams.getInput()));
-            if (source != null) {
+            // The checksums of a diverged replica's files are valid.
+            if (source != null && !source.store().getFlagFiles().readFlags().contains(ReplicaFlag.OUTVOTED)) {
                 source.store()
                         .getTransfers()
                         .sendCheckpoint(streams.getInput(), streams.getOutput(), createPacer(source, receiverNodeId));

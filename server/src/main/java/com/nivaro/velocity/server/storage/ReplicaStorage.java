@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.storage;
 import com.nivaro.velocity.engine.host.BackupStorage;
 import com.nivaro.velocity.engine.host.PartitionStorage;
 import com.nivaro.velocity.engine.host.RestoredCheckpoint;
+import com.nivaro.velocity.processor.LineageAncestry;
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.processor.state.ReplicaFlag;
@@ -11,6 +12,7 @@ import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.server.backup.BackupServer;
+import com.nivaro.velocity.storage.checkpoint.ReceiveOptions;
 import com.nivaro.velocity.storage.file.BatchReads;
 import com.nivaro.velocity.storage.file.DeferredReads;
 import java.io.IOException;
@@ -67,6 +69,7 @@ public final class ReplicaStorage implements PartitionStorage {
     private final Executor shardExecutor;
     private final BackupStorage backupStorage;
     private final Map<Work, String> failuresByWork = new ConcurrentSkipListMap<>();
+    private final FetchProgress fetchProgress = new FetchProgress();
     private final AtomicBoolean isMaintaining = new AtomicBoolean();
     private final Set<Work> scheduledRetries = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean lacksDictionaries = new AtomicBoolean(true);
@@ -211,14 +214,24 @@ public final class ReplicaStorage implements PartitionStorage {
     }
 
     @Override
-    public void fetchCheckpoint(int sourceNodeId, long minimumIndex, Consumer<@Nullable RestoredCheckpoint> callback) {
+    public void fetchCheckpoint(
+            int sourceNodeId,
+            long minimumIndex,
+            boolean trustsOwnRecords,
+            Consumer<@Nullable RestoredCheckpoint> callback) {
+        var ancestry = new LineageAncestry(stored.schema(), stored.partition(), stored.partitionCount());
         threads.fetchPool.execute(() -> {
-            if (tryFetchFiles(sourceNodeId, minimumIndex)) {
+            if (tryFetchFiles(sourceNodeId, new ReceiveOptions(minimumIndex, ancestry, trustsOwnRecords))) {
                 threads.restorePool.execute(() -> restoreFetchedCheckpoint(minimumIndex, callback));
             } else {
                 shardExecutor.execute(() -> callback.accept(null));
             }
         });
+    }
+
+    @Override
+    public long getRequestedCheckpointIndex() {
+        return stored.store().getTransfers().getRequestedIndex();
     }
 
     @Override
@@ -229,9 +242,9 @@ public final class ReplicaStorage implements PartitionStorage {
         });
     }
 
-    private boolean tryFetchFiles(int sourceNodeId, long minimumIndex) {
+    private boolean tryFetchFiles(int sourceNodeId, ReceiveOptions options) {
         try {
-            return transfers.fetchCheckpoint(stored, sourceNodeId, minimumIndex);
+            return transfers.fetchCheckpoint(stored, sourceNodeId, options, fetchProgress);
         } catch (InterruptedException shutdown) {
             Thread.currentThread().interrupt();
             return false;

@@ -13,6 +13,7 @@ import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
 import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
 import com.nivaro.velocity.storage.checkpoint.PartitionStore;
+import com.nivaro.velocity.storage.checkpoint.ReceiveOptions;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -95,7 +96,8 @@ final class StoredPartitionTest {
             Future<Boolean> isReceived = receiver.submit(() -> {
                 try (var input = Channels.newInputStream(responses.source());
                         var output = Channels.newOutputStream(requests.sink())) {
-                    return target.getTransfers().receiveCheckpoint(input, output, 1, pacer);
+                    return target.getTransfers()
+                            .receiveCheckpoint(input, output, ReceiveOptions.createForFiles(1), pacer);
                 }
             });
             source.getTransfers().sendCheckpoint(sourceInput, sourceOutput, pacer);

@@ -3,6 +3,7 @@ package com.nivaro.velocity.simulator.cluster;
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
+import com.nivaro.velocity.storage.checkpoint.ReceiveOptions;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -26,7 +27,7 @@ sealed interface CheckpointStore permits ModelCheckpointStore, RealCheckpointSto
     boolean tryWriteCheckpoint(RecoveryPoint point, CheckpointCut cut);
 
     /** {@code source} is of the same class, and has a checkpoint at {@code minimumIndex} or later. */
-    boolean tryCopyFrom(CheckpointStore source, long minimumIndex);
+    boolean tryCopyFrom(CheckpointStore source, ReceiveOptions options);
 
     /** Returns a closed copy. */
     CheckpointStore copy();

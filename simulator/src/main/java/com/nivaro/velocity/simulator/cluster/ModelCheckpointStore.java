@@ -3,6 +3,7 @@ package com.nivaro.velocity.simulator.cluster;
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
+import com.nivaro.velocity.storage.checkpoint.ReceiveOptions;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,7 +59,7 @@ final class ModelCheckpointStore implements CheckpointStore {
     }
 
     @Override
-    public boolean tryCopyFrom(CheckpointStore source, long minimumIndex) {
+    public boolean tryCopyFrom(CheckpointStore source, ReceiveOptions options) {
         checkpoint = ((ModelCheckpointStore) source).checkpoint;
         return true;
     }

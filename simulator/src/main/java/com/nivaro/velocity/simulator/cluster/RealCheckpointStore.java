@@ -8,6 +8,7 @@ import com.nivaro.velocity.simulator.filesystem.SimulatedFileSystem;
 import com.nivaro.velocity.simulator.store.SimulatedStore;
 import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
 import com.nivaro.velocity.storage.checkpoint.PartitionStore;
+import com.nivaro.velocity.storage.checkpoint.ReceiveOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -84,15 +85,17 @@ final class RealCheckpointStore implements CheckpointStore {
     }
 
     @Override
-    public boolean tryCopyFrom(CheckpointStore source, long minimumIndex) {
+    public boolean tryCopyFrom(CheckpointStore source, ReceiveOptions options) {
         SimulatedStore sender = ((RealCheckpointStore) source).opened;
         boolean isCut = random.nextInt(8) == 0;
         long maxByteCount = isCut ? random.nextInt(30_000) : Long.MAX_VALUE;
         return sender != null
                 && tryUpdate(
-                        "transfers",
-                        isCut,
-                        _ -> getOpened().receiveCheckpoint(sender, minimumIndex, maxByteCount) != null);
+                        "transfers", isCut, _ -> getOpened().receiveCheckpoint(sender, options, maxByteCount) != null);
+    }
+
+    long getRequestedIndex() {
+        return opened == null ? 0 : opened.store().getTransfers().getRequestedIndex();
     }
 
     /** Runs a step of a merge or a compaction, or else loads filters. Returns false if neither is due, or on failure. */

@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import com.nivaro.velocity.engine.host.PartitionStorage;
 import com.nivaro.velocity.engine.host.RecoveredPartition;
 import com.nivaro.velocity.engine.host.RestoredCheckpoint;
+import com.nivaro.velocity.processor.LineageAncestry;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.apply.EventReplay;
 import com.nivaro.velocity.processor.format.OutboxRecord;
@@ -17,6 +18,7 @@ import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.simulator.filesystem.FileFault;
+import com.nivaro.velocity.storage.checkpoint.ReceiveOptions;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -171,16 +173,23 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
     }
 
     @Override
-    public void fetchCheckpoint(int sourceNodeId, long minimumIndex, Consumer<@Nullable RestoredCheckpoint> callback) {
+    public void fetchCheckpoint(
+            int sourceNodeId,
+            long minimumIndex,
+            boolean trustsOwnRecords,
+            Consumer<@Nullable RestoredCheckpoint> callback) {
         runUpdate(40 * MILLISECOND, () -> {
             SimulatedNode source = cluster.getNode(sourceNodeId);
             CheckpointStore sourceStore = source.getDisk().getFiles(partition).store;
+            var ancestry = new LineageAncestry(
+                    SimulatedCluster.SCHEMA, partition, cluster.getLayout().getPartitionCount());
+            var options = new ReceiveOptions(minimumIndex, ancestry, trustsOwnRecords && !files.hasDamagedCheckpoint);
             if (!source.isRunning()
                     || source.getDisk().getFiles(partition).hasDamagedCheckpoint
                     || source.getDisk().getFiles(partition).isCheckpointUnloadable
                     || !cluster.getNetwork().isConnected(node.getId(), sourceNodeId)
                     || sourceStore.getPoint().index() < minimumIndex
-                    || !files.store.tryCopyFrom(sourceStore, minimumIndex)) {
+                    || !files.store.tryCopyFrom(sourceStore, options)) {
                 return () -> callback.accept(null);
             }
             if (files.hasDamagedCheckpoint) {
@@ -195,6 +204,11 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
             }
             return () -> callback.accept(restoreState());
         });
+    }
+
+    @Override
+    public long getRequestedCheckpointIndex() {
+        return files.store instanceof RealCheckpointStore store ? store.getRequestedIndex() : 0;
     }
 
     private RestoredCheckpoint restoreState() {

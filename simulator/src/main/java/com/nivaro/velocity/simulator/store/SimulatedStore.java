@@ -6,6 +6,7 @@ import com.nivaro.velocity.storage.checkpoint.CheckpointContent;
 import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
 import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
 import com.nivaro.velocity.storage.checkpoint.PartitionStore;
+import com.nivaro.velocity.storage.checkpoint.ReceiveOptions;
 import com.nivaro.velocity.storage.checkpoint.StoredCheckpoint;
 import com.nivaro.velocity.storage.history.HistoryOptions;
 import com.nivaro.velocity.storage.history.segment.SegmentOptions;
@@ -43,8 +44,8 @@ public record SimulatedStore(CheckpointStorage storage, PartitionStore store) im
      * Runs both ends of a transfer. The sender needs a thread, but shares only two pipes with the receiver, so the
      * result is deterministic. The connection breaks after the sender has written {@code maxByteCount} bytes.
      */
-    public @Nullable StoredCheckpoint receiveCheckpoint(SimulatedStore source, long minimumIndex, long maxByteCount)
-            throws IOException {
+    public @Nullable StoredCheckpoint receiveCheckpoint(
+            SimulatedStore source, ReceiveOptions options, long maxByteCount) throws IOException {
         var requests = new BytePipe(Long.MAX_VALUE);
         var responses = new BytePipe(maxByteCount);
         var sending = CompletableFuture.runAsync(
@@ -54,9 +55,9 @@ public record SimulatedStore(CheckpointStorage storage, PartitionStore store) im
                             .receiveCheckpoint(
                                     responses.openInput(),
                                     requests,
-                                    minimumIndex,
+                                    options,
                                     store.getTransfers().getTransferPacer())
-                    ? store.getTransfers().installReceived(minimumIndex, CheckpointContent::getCheckpoint)
+                    ? store.getTransfers().installReceived(options.minimumIndex(), CheckpointContent::getCheckpoint)
                     : null;
         } finally {
             sending.join();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.nivaro.velocity.simulator.filesystem.FileFault;
 import com.nivaro.velocity.simulator.filesystem.SimulatedFileSystem;
 import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
+import com.nivaro.velocity.storage.checkpoint.ReceiveOptions;
 import java.io.IOException;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -36,7 +37,7 @@ class RepeatedOperationTest {
             log.writeCheckpoint(source.store(), 1);
             FaultyAction transfer = fileSystem -> {
                 try (SimulatedStore opened = openStore(fileSystem)) {
-                    opened.receiveCheckpoint(source, 0, Long.MAX_VALUE);
+                    opened.receiveCheckpoint(source, ReceiveOptions.createForFiles(0), Long.MAX_VALUE);
                 }
             };
             failEachOperation(FileFault.NO_SPACE, transfer, transfer);

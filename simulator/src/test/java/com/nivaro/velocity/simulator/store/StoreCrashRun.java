@@ -8,6 +8,7 @@ import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
 import com.nivaro.velocity.storage.checkpoint.CheckpointSnapshot;
 import com.nivaro.velocity.storage.checkpoint.FileVerifier;
 import com.nivaro.velocity.storage.checkpoint.PartitionStore;
+import com.nivaro.velocity.storage.checkpoint.ReceiveOptions;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ import java.util.function.Predicate;
 /** Two replicas that write the checkpoints of one log and copy from each other, with a fault in many of the steps. */
 final class StoreCrashRun implements AutoCloseable {
     private static final int STEP_COUNT = 150;
+    private static final ReceiveOptions ONE_LOG = new ReceiveOptions(0, (_, _) -> true, true);
 
     private interface FileAction {
         void runAction() throws IOException;
@@ -155,7 +157,7 @@ final class StoreCrashRun implements AutoCloseable {
             source.scheduleFault(0.1);
             runWithFault("transfer", () -> {
                 try {
-                    if (opened.receiveCheckpoint(source.opened, 0, maxByteCount) != null) {
+                    if (opened.receiveCheckpoint(source.opened, ONE_LOG, maxByteCount) != null) {
                         acknowledgedIndex = CheckpointLog.getIndex(getStore());
                         assertThat(acknowledgedIndex).isGreaterThanOrEqualTo(previousIndex);
                         countEvent("installed_transfers");

@@ -1,103 +1,124 @@
 package com.nivaro.velocity.storage.checkpoint;
 
+import com.nivaro.velocity.processor.state.CheckpointAncestry;
 import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.codec.ByteReader;
-import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
-import com.nivaro.velocity.storage.checkpoint.CheckpointSnapshot.Offer;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
-import com.nivaro.velocity.storage.file.Directories;
+import com.nivaro.velocity.storage.file.IoErrorKind;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The receiving end of checkpoint transfers for one partition. Thread-safe; transfers run one at a time. */
 final class CheckpointReceiver {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointReceiver.class);
+
     /** How long the files of a failed transfer wait for another attempt. */
     private static final Duration RETENTION = Duration.ofMinutes(10);
 
-    private final Path directory;
+    /** Records take several times the CPU time of files, so files are copied unless they are this many times as large. */
+    private static final int MIN_FILE_TO_TAIL_RATIO = 2;
+
+    /** A sender takes a checkpoint when its last one is too old for a base. This many attempts wait for that. */
+    private static final int MAX_REFUSAL_COUNT = 25;
+
+    private final int partition;
+    private final IncomingFiles incoming;
+    private final Path catchUpDirectory;
+    private final StoreContext context;
     private final Lock lock = new ReentrantLock();
     private long lastAttemptNanos = MonotonicClock.nanoTime();
+    private int refusalCount;
 
-    interface Verifier {
-        /** Verifies the files that were copied. */
-        void verifyFiles(Set<String> copiedNames) throws IOException;
-    }
+    /** False once the receiver's own files may be the reason why no checkpoint has been installed. */
+    private volatile boolean usesBases = true;
 
-    CheckpointReceiver(Path directory) {
-        this.directory = directory;
+    CheckpointReceiver(int partition, PartitionPaths paths, StoreContext context) {
+        this.partition = partition;
+        this.context = context;
+        incoming = new IncomingFiles(paths.getIncoming());
+        catchUpDirectory = paths.getCatchUp();
     }
 
     /**
-     * Returns false if the sender has no checkpoint at or after {@code minimumIndex}. Throws, and deletes what it has
-     * received, as soon as the rest would leave less than {@code reserveBytes} of the disk free.
+     * Fills the incoming directory with a verified checkpoint. Returns false if the sender has none that {@code options}
+     * accept. Throws, and deletes what it has received, as soon as the rest would leave less than {@code reserveBytes} of
+     * the disk free.
      *
-     * @param own the receiver's checkpoint, whose immutable files are not copied again; or null
+     * @param own the receiver's checkpoint, whose files and records are not copied again; or null
      */
     boolean receiveSnapshot(
-            InputStream input,
-            OutputStream output,
-            long minimumIndex,
+            TransferStream stream,
+            ReceiveOptions options,
             long reserveBytes,
             @Nullable CheckpointSnapshot own,
-            Pacer pacer,
-            Verifier verifier)
+            Pacer pacer)
             throws IOException {
-        var stream = new TransferStream(input, output);
         lock.lock();
         try {
-            stream.sendMessage(new ByteWriter()
-                    .writeByte(CheckpointSender.VERSION)
-                    .writeVarLong(minimumIndex)
-                    .toByteArray());
-            List<Offer> offers = new ByteReader(stream.receiveMessage()).readList(Offer::readFrom);
+            CatchUpBase base = findBase(options, own);
+            long minimumIndex = base != null && refusalCount < MAX_REFUSAL_COUNT
+                    ? Math.max(base.getIndex(), options.minimumIndex())
+                    : options.minimumIndex();
+            new TransferRequest(minimumIndex, base == null ? null : base.start()).sendRequest(stream);
+            List<Offer> offers = receiveOffers(stream);
+            refusalCount = offers.isEmpty() ? refusalCount + 1 : 0;
             if (offers.isEmpty()) {
                 return false;
             }
-            prepareDirectory(offers.stream().map(Offer::file).toList());
-            List<TransferFile> files = requestMissingFiles(stream, offers, own);
-            long missingBytes = 0;
-            for (TransferFile file : files) {
-                missingBytes += countMissingBytes(file);
+            var files = new FileReceiver(partition, incoming, usesBases ? own : null, stream, reserveBytes, pacer);
+            TailOffer tail = base == null ? null : TailOffer.receiveOffer(stream);
+            if (base != null && tail != null && prefersRecords(base, tail, files.countHistoryBytes(offers), options)) {
+                receiveRecords(base, tail, options.ancestry(), offers, files, stream, pacer);
+            } else {
+                RecordReceiver.deleteDirectory(catchUpDirectory, context);
+                files.requestFiles(offers, _ -> true);
+                if (base != null) {
+                    stream.sendBoolean(false);
+                }
+                files.receiveFiles();
             }
-            for (TransferFile file : files) {
-                // Other transfers and checkpoints use the disk meanwhile.
-                requireSpace(missingBytes, reserveBytes);
-                missingBytes -= countMissingBytes(file);
-                file.receiveContent(stream, directory.resolve(file.name()), pacer);
-            }
-            Directories.syncPath(directory);
-            verifier.verifyFiles(files.stream().map(TransferFile::name).collect(Collectors.toSet()));
+            FileVerifier.verifyFiles(incoming.getDirectory(), partition, _ -> false, pacer);
             stream.reportResult(true);
             return true;
         } catch (MalformedDataException cause) {
             throw new IOException("malformed checkpoint transfer: " + cause.getMessage(), cause);
         } catch (DamagedStoreException cause) {
-            stream.reportResult(false);
-            throw new IOException("the sender's checkpoint is damaged: " + cause.getMessage(), cause);
+            // It is no damage of the replica's store.
+            usesBases = false;
+            throw new IOException("the received files are damaged: " + cause.getMessage(), cause);
         } finally {
             lastAttemptNanos = MonotonicClock.nanoTime();
             lock.unlock();
         }
     }
 
+    /** Makes the next attempts copy files, until {@link #recordInstallation}. */
+    void recordLoadFailure() {
+        usesBases = false;
+    }
+
+    void recordInstallation() {
+        usesBases = true;
+    }
+
     void deleteExpiredFiles() throws IOException {
         if (lock.tryLock()) {
             try {
                 if (MonotonicClock.nanoTime() - lastAttemptNanos > RETENTION.toNanos()) {
-                    Directories.deleteRecursively(directory);
+                    incoming.deleteFiles();
+                    RecordReceiver.deleteDirectory(catchUpDirectory, context);
                 }
             } finally {
                 lock.unlock();
@@ -105,58 +126,75 @@ final class CheckpointReceiver {
         }
     }
 
-    /**
-     * Links the offered files that {@code own} has, and returns the others. A copy that takes longer than the sender
-     * keeps its log is followed by a much shorter one, so that a replica of any size catches up.
-     */
-    private List<TransferFile> requestMissingFiles(
-            TransferStream stream, List<Offer> offers, @Nullable CheckpointSnapshot own) throws IOException {
-        Set<Offer> ownOffers = own == null ? Set.of() : Set.copyOf(own.listOffers());
-        List<TransferFile> missingFiles = new ArrayList<>();
-        var requests = new ByteWriter();
-        for (Offer offer : offers) {
-            String name = offer.file().name();
-            if (own != null && own.immutableNames().contains(name) && ownOffers.contains(offer)) {
-                Files.deleteIfExists(directory.resolve(name));
-                Files.createLink(directory.resolve(name), own.directory().resolve(name));
-                requests.writeBoolean(false);
-            } else {
-                missingFiles.add(offer.file());
-                requests.writeBoolean(true);
-            }
+    /** Returns the base with the most records, or null. */
+    private @Nullable CatchUpBase findBase(ReceiveOptions options, @Nullable CheckpointSnapshot own)
+            throws IOException {
+        if (!usesBases) {
+            return null;
         }
-        stream.sendMessage(requests.toByteArray());
-        return missingFiles;
+        boolean usesOwnRecords = own != null && options.trustsOwnRecords();
+        Predicate<CatchUpBase> isUsable = base -> (usesOwnRecords || !base.hasOwnRecords())
+                && (own == null || base.getIndex() >= own.index())
+                && options.ancestry().canBeContinued(base.newest().metadata());
+        CatchUpBase base = CatchUpBase.findProgress(catchUpDirectory);
+        if (base == null || !isUsable.test(base)) {
+            base = CatchUpBase.findInPartialCopy(incoming, partition);
+        }
+        if (own != null && (base == null || !isUsable.test(base))) {
+            base = CatchUpBase.createFromStore(own, partition);
+        }
+        return base != null && isUsable.test(base) ? base : null;
     }
 
-    /** Deletes the files of earlier attempts that are not in {@code files}, and links, through which nothing may write. */
-    private void prepareDirectory(List<TransferFile> files) throws IOException {
-        Set<String> names = files.stream().map(TransferFile::name).collect(Collectors.toSet());
-        if (names.size() < files.size()) {
-            throw new MalformedDataException("%s files have only %s names".formatted(files.size(), names.size()));
+    private static boolean prefersRecords(CatchUpBase base, TailOffer tail, long fileBytes, ReceiveOptions options) {
+        return tail.storedBytes() < fileBytes / MIN_FILE_TO_TAIL_RATIO
+                && tail.checkpoint().point().index() >= base.getIndex()
+                && options.ancestry()
+                        .isContinuation(
+                                base.newest().metadata(), tail.checkpoint().metadata());
+    }
+
+    private void receiveRecords(
+            CatchUpBase base,
+            TailOffer tail,
+            CheckpointAncestry ancestry,
+            List<Offer> offers,
+            FileReceiver files,
+            TransferStream stream,
+            Pacer pacer)
+            throws IOException {
+        LOGGER.info(
+                "Partition {} keeps its records, and appends {} bytes of the sender's", partition, tail.storedBytes());
+        var records = new RecordReceiver(catchUpDirectory, base, context, stream, pacer);
+        try {
+            files.requireSpace(tail.storedBytes());
+            records.adoptBase();
+            files.requestFiles(offers, offer -> !offer.isHistoryFile());
+            stream.sendBoolean(true);
+            records.receiveRecords(
+                    tail.checkpoint(),
+                    ancestry.listRetentionMillis(tail.checkpoint().metadata()));
+            files.receiveFiles();
+        } catch (IOException failure) {
+            IoErrorKind kind = IoErrorKind.classifyFailure(failure);
+            if (failure instanceof InsufficientSpaceException || kind == IoErrorKind.NO_SPACE) {
+                // The log needs the space.
+                RecordReceiver.deleteDirectory(catchUpDirectory, context);
+            }
+            throw IoErrorKind.translateFailure(catchUpDirectory, failure);
+        }
+        records.completeCheckpoint(incoming.getDirectory(), partition);
+    }
+
+    private static List<Offer> receiveOffers(TransferStream stream) throws IOException {
+        List<Offer> offers = new ByteReader(stream.receiveMessage()).readList(Offer::readFrom);
+        Set<String> names = offers.stream().map(Offer::getName).collect(Collectors.toSet());
+        if (names.size() < offers.size()) {
+            throw new MalformedDataException("%s files have only %s names".formatted(offers.size(), names.size()));
         }
         if (names.stream().anyMatch(name -> name.contains("/"))) {
             throw new MalformedDataException("a file is in a subdirectory, as in a checkpoint of release 0.1.0");
         }
-        Directories.deleteChildrenExcept(Files.createDirectories(directory), names);
-        for (Path path : Directories.listChildren(directory)) {
-            if (!Files.getAttribute(path, "unix:nlink").equals(1)) {
-                Directories.deleteRecursively(path);
-            }
-        }
-    }
-
-    private long countMissingBytes(TransferFile file) throws IOException {
-        Path path = directory.resolve(file.name());
-        return Math.max(0, file.byteCount() - (Files.exists(path) ? Files.size(path) : 0));
-    }
-
-    private void requireSpace(long missingBytes, long reserveBytes) throws IOException {
-        long usableBytes = Files.getFileStore(directory).getUsableSpace();
-        if (missingBytes > Math.max(0, usableBytes - reserveBytes)) {
-            Directories.deleteRecursively(directory);
-            throw new IOException("checkpoint needs %s more bytes, but %s has %s, of which %s are reserved"
-                    .formatted(missingBytes, directory, usableBytes, reserveBytes));
-        }
+        return offers;
     }
 }

@@ -1,12 +1,12 @@
 package com.nivaro.velocity.storage.checkpoint;
 
 import com.nivaro.velocity.protocol.MonotonicClock;
-import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
-import com.nivaro.velocity.storage.checkpoint.CheckpointSnapshot.Offer;
 import com.nivaro.velocity.storage.file.IoErrorKind;
 import com.nivaro.velocity.storage.file.Pacer;
+import com.nivaro.velocity.storage.history.segment.SegmentTail;
+import com.nivaro.velocity.storage.history.segment.TailStart;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The sending end of checkpoint transfers for one partition. Thread-safe. */
@@ -21,9 +22,7 @@ final class CheckpointSender {
     /** How long the snapshot of a failed transfer is kept, so that merges do not undo the receiver's progress. */
     private static final Duration PIN_DURATION = Duration.ofMinutes(2);
 
-    /** Version 1 had no content hashes. */
-    static final int VERSION = 2;
-
+    private final int partition;
     private final DirectoryDeleter deleter;
     private final AtomicReference<@Nullable Pin> pin = new AtomicReference<>();
 
@@ -39,35 +38,41 @@ final class CheckpointSender {
 
     private record Pin(CheckpointSnapshot snapshot, long startNanos) {}
 
-    CheckpointSender(DirectoryDeleter deleter) {
+    CheckpointSender(int partition, DirectoryDeleter deleter) {
+        this.partition = partition;
         this.deleter = deleter;
     }
 
     /** Returns false if the receiver found the files damaged. */
     boolean sendSnapshot(InputStream input, OutputStream output, Pacer pacer, SnapshotFactory factory)
             throws IOException {
-        var stream = new TransferStream(input, output);
-        CheckpointSnapshot snapshot = acquireSnapshot(receiveMinimumIndex(stream), factory);
+        try {
+            return serveRequest(new TransferStream(input, output), pacer, factory);
+        } catch (MalformedDataException cause) {
+            throw new IOException("malformed transfer request: " + cause.getMessage(), cause);
+        }
+    }
+
+    private boolean serveRequest(TransferStream stream, Pacer pacer, SnapshotFactory factory) throws IOException {
+        TransferRequest request = TransferRequest.receiveRequest(stream);
+        CheckpointSnapshot snapshot = acquireSnapshot(request.minimumIndex(), factory);
         if (snapshot == null) {
             stream.sendMessage(encodeListing(List.of()));
             return true;
         }
         boolean isIntact;
         try {
-            stream.sendMessage(encodeListing(snapshot.listOffers()));
-            byte[] isRequested = stream.receiveMessage();
-            List<TransferFile> files = snapshot.files();
-            if (isRequested.length != files.size()) {
-                throw new IOException(
-                        "the receiver answered for %s of %s files".formatted(isRequested.length, files.size()));
-            }
-            for (int index = 0; index < files.size(); index++) {
-                if (isRequested[index] != 0) {
-                    TransferFile file = files.get(index);
-                    file.sendContent(stream, snapshot.directory().resolve(file.name()), pacer);
-                }
+            stream.sendMessage(encodeListing(Offer.listOffers(snapshot)));
+            List<TransferFile> requestedFiles = request.tailStart() == null
+                    ? receiveRequestedFiles(stream, snapshot)
+                    : offerTail(stream, snapshot, request.tailStart(), pacer);
+            for (TransferFile file : requestedFiles) {
+                file.sendContent(stream, snapshot.directory().resolve(file.name()), pacer);
             }
             isIntact = stream.receiveBoolean();
+        } catch (RuntimeException failure) {
+            deleter.deleteDirectory(snapshot.directory());
+            throw failure;
         } catch (IOException failure) {
             Pin failed = new Pin(snapshot, MonotonicClock.nanoTime());
             // The links to an unreadable file would outlive its repair.
@@ -98,17 +103,38 @@ final class CheckpointSender {
         return factory.createSnapshot(minimumIndex);
     }
 
-    private static long receiveMinimumIndex(TransferStream stream) throws IOException {
-        var request = new ByteReader(stream.receiveMessage());
-        try {
-            int version = request.readByte();
-            if (version != VERSION) {
-                throw new IOException("transfer request has version=%s, expected %s".formatted(version, VERSION));
+    /** Sends the records after {@code start} if the receiver asks for them, and returns the files that it asks for. */
+    private List<TransferFile> offerTail(
+            TransferStream stream, CheckpointSnapshot snapshot, TailStart start, Pacer pacer) throws IOException {
+        Manifest manifest = Manifest.readFrom(snapshot.directory(), partition);
+        try (var tail = new SegmentTail(snapshot.directory(), manifest.history().segments(), start)) {
+            TailOffer offer = manifest.checkpoint() != null && tail.canBeAppended()
+                    ? new TailOffer(tail.countStoredBytes(), manifest.checkpoint())
+                    : null;
+            TailOffer.sendOffer(offer, stream);
+            List<TransferFile> requestedFiles = receiveRequestedFiles(stream, snapshot);
+            if (stream.receiveBoolean()) {
+                if (offer == null) {
+                    throw new MalformedDataException("the receiver asks for records that were not offered");
+                }
+                RecordSender.sendRecords(tail, stream, pacer);
             }
-            return request.readVarLong();
-        } catch (MalformedDataException cause) {
-            throw new IOException("malformed transfer request: " + cause.getMessage(), cause);
+            return requestedFiles;
         }
+    }
+
+    private static List<TransferFile> receiveRequestedFiles(TransferStream stream, CheckpointSnapshot snapshot)
+            throws IOException {
+        byte[] isRequested = stream.receiveMessage();
+        List<TransferFile> files = snapshot.files();
+        if (isRequested.length != files.size()) {
+            throw new IOException(
+                    "the receiver answered for %s of %s files".formatted(isRequested.length, files.size()));
+        }
+        return IntStream.range(0, files.size())
+                .filter(index -> isRequested[index] != 0)
+                .mapToObj(files::get)
+                .toList();
     }
 
     private static byte[] encodeListing(List<Offer> offers) {

@@ -1,7 +1,5 @@
 package com.nivaro.velocity.storage.checkpoint;
 
-import com.nivaro.velocity.protocol.codec.ByteReader;
-import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,24 +22,6 @@ public record CheckpointSnapshot(
         List<TransferFile> files,
         Map<String, Long> contentHashes,
         Set<String> immutableNames) {
-    /** A file as the sender of a transfer lists it. An index file has no hash, because its name is random. */
-    record Offer(TransferFile file, long contentHash) {
-        static Offer readFrom(ByteReader in) {
-            return new Offer(TransferFile.readFrom(in), in.readLong());
-        }
-
-        void writeTo(ByteWriter out) {
-            file.writeTo(out);
-            out.writeLong(contentHash);
-        }
-    }
-
-    List<Offer> listOffers() {
-        return files.stream()
-                .map(file -> new Offer(file, contentHashes.getOrDefault(file.name(), 0L)))
-                .toList();
-    }
-
     /** Fills the empty {@code directory} from the store directory {@code source}. */
     static CheckpointSnapshot linkFiles(Manifest manifest, Path source, Path directory, Pacer pacer)
             throws IOException {
@@ -52,7 +32,7 @@ public record CheckpointSnapshot(
             files.add(new TransferFile(file.getKey(), file.getValue()));
         }
         manifest.writeTo(directory, pacer);
-        files.add(new TransferFile(Manifest.FILE_NAME, Files.size(directory.resolve(Manifest.FILE_NAME))));
+        files.addFirst(new TransferFile(Manifest.FILE_NAME, Files.size(directory.resolve(Manifest.FILE_NAME))));
         return new CheckpointSnapshot(
                 directory,
                 manifest.getIndex(),

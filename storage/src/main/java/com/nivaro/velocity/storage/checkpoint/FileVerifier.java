@@ -28,6 +28,12 @@ public final class FileVerifier {
         }
         Manifest manifest = Manifest.readFrom(directory, partition);
         manifest.requireFiles(directory);
+        verifyContent(directory, manifest, fileNames, pacer);
+    }
+
+    /** Reads the files of {@code manifest} whose names {@code fileNames} accepts. The others may be missing. */
+    static void verifyContent(Path directory, Manifest manifest, Predicate<String> fileNames, Pacer pacer)
+            throws IOException {
         for (WindowSegment segment : manifest.windowSegments()) {
             if (fileNames.test(segment.getFileName())) {
                 verifyChunks(directory.resolve(segment.getFileName()), pacer);

@@ -3,17 +3,19 @@ package com.nivaro.velocity.storage.checkpoint;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
-import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.storage.file.ChunkFile;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.Pacer;
 import com.nivaro.velocity.storage.history.HistoryState;
+import com.nivaro.velocity.storage.history.segment.SegmentKind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +40,14 @@ public record Manifest(
     private static final int V010_FORMAT_VERSION = 1;
 
     public record WindowSegment(long sequence, long expiryTime, long byteCount) {
+        private static final String FILE_PREFIX = "window-";
+
         public static String formatFileName(long sequence) {
-            return "window-" + sequence;
+            return FILE_PREFIX + sequence;
+        }
+
+        static boolean isFileName(String name) {
+            return name.startsWith(FILE_PREFIX);
         }
 
         String getFileName() {
@@ -64,9 +72,17 @@ public record Manifest(
         return checkpoint == null ? -1 : checkpoint.point().index();
     }
 
-    /** Returns the committed length of each file in the store directory by name. A file may be longer. */
+    /**
+     * Returns the committed length of each file in the store directory by name. A file may be longer. The segments of events
+     * follow the other records, oldest first, so that a {@link CatchUpBase} can use the first files of a copy.
+     */
     Map<String, Long> listFiles() {
-        Map<String, Long> files = new TreeMap<>(history.listFiles());
+        SequencedMap<String, Long> files = new LinkedHashMap<>(new TreeMap<>(history.listFiles()));
+        history.segments().segments().stream()
+                .filter(segment -> segment.kind() == SegmentKind.EVENTS
+                        && files.containsKey(segment.file().getName()))
+                .forEach(segment ->
+                        files.putLast(segment.file().getName(), segment.file().getCommittedBytes()));
         windowSegments.forEach(segment -> files.put(segment.getFileName(), segment.byteCount));
         return files;
     }
@@ -94,9 +110,7 @@ public record Manifest(
         history.write(out);
         out.writeBoolean(checkpoint != null);
         if (checkpoint != null) {
-            RecoveryPoint point = checkpoint.point();
-            out.writeVarLong(point.index()).writeVarLong(point.epoch()).writeSizedBytes(point.configuration());
-            out.writeSizedBytes(checkpoint.metadata());
+            checkpoint.write(out);
         }
         Path temporaryPath = directory.resolve(FILE_NAME + ".tmp");
         ChunkFile.writeChunks(temporaryPath, List.of(out.toByteArray()), pacer);
@@ -136,16 +150,11 @@ public record Manifest(
                     in.readVarLong(),
                     in.readList(_ -> new WindowSegment(in.readVarLong(), in.readLong(), in.readVarLong())),
                     HistoryState.read(in),
-                    in.readBoolean() ? readCheckpoint(in) : null);
+                    in.readBoolean() ? StoredCheckpoint.read(in) : null);
             in.requireEnd();
             return manifest;
         } catch (MalformedDataException cause) {
             throw new DamagedStoreException("%s is malformed: %s".formatted(path, cause.getMessage()), cause);
         }
-    }
-
-    private static StoredCheckpoint readCheckpoint(ByteReader in) {
-        var point = new RecoveryPoint(in.readVarLong(), in.readVarLong(), in.readSizedBytes());
-        return new StoredCheckpoint(point, in.readSizedBytes());
     }
 }

@@ -13,6 +13,7 @@ import java.util.Set;
 public record PartitionPaths(Path root) {
     private static final String STORE_PREFIX = "store-";
     private static final String INCOMING_NAME = "incoming";
+    private static final String CATCH_UP_NAME = "catch-up";
     private static final String DAMAGE_MARKER_NAME = "damaged";
 
     public Path getStore(long storeNumber) {
@@ -21,6 +22,10 @@ public record PartitionPaths(Path root) {
 
     public Path getIncoming() {
         return root.resolve(INCOMING_NAME);
+    }
+
+    Path getCatchUp() {
+        return root.resolve(CATCH_UP_NAME);
     }
 
     Path createOutgoing(long uniqueNumber) throws IOException {
@@ -41,8 +46,8 @@ public record PartitionPaths(Path root) {
 
     /** Deletes what an earlier process left behind, except for the files of an interrupted incoming transfer. */
     public void deleteObsoleteFiles(long storeNumber) throws IOException {
-        Set<String> retainedNames = new HashSet<>(
-                Set.of(Manifest.FILE_NAME, STORE_PREFIX + storeNumber, INCOMING_NAME, DAMAGE_MARKER_NAME));
+        Set<String> retainedNames = new HashSet<>(Set.of(
+                Manifest.FILE_NAME, STORE_PREFIX + storeNumber, INCOMING_NAME, CATCH_UP_NAME, DAMAGE_MARKER_NAME));
         Arrays.stream(ReplicaFlag.values()).map(ReplicaFlagFiles::getFileName).forEach(retainedNames::add);
         Directories.deleteChildrenExcept(root, retainedNames);
     }

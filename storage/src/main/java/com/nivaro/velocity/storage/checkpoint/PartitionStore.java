@@ -131,6 +131,7 @@ public final class PartitionStore implements CheckpointContent, AutoCloseable {
         files.runUpdate(current -> {
             if (point.index() > files.getManifest().getIndex()) {
                 Manifest next = current.prepareWindows(files.getManifest(), point, cut, writePacer);
+                current.history().setLogIndex(point.index());
                 current.history()
                         .appendRecords(
                                 cut.records(), cut.recordExpiry(), state -> files.commitFiles(next.withHistory(state)));
@@ -170,6 +171,7 @@ public final class PartitionStore implements CheckpointContent, AutoCloseable {
                 // Closing it here lets this update delete its files.
                 try (update) {
                     if (current.equals(started)) {
+                        current.history().setLogIndex(files.getManifest().getIndex());
                         update.applyUpdate(
                                 state -> files.commitFiles(files.getManifest().withHistory(state)));
                     }

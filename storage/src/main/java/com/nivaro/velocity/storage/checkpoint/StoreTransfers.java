@@ -1,9 +1,11 @@
 package com.nivaro.velocity.storage.checkpoint;
 
+import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.DiskReserve;
 import com.nivaro.velocity.storage.file.IoErrorKind;
 import com.nivaro.velocity.storage.file.Pacer;
+import com.nivaro.velocity.storage.file.UndecodableContentException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -30,6 +32,8 @@ public final class StoreTransfers {
     private final CheckpointSender sender;
     private final CheckpointReceiver receiver;
 
+    private volatile long requestedIndex;
+
     /** The sending end of a copy of one of the store's snapshots. */
     public interface SnapshotSend {
         /** Returns false if the receiver found the files damaged. */
@@ -50,8 +54,8 @@ public final class StoreTransfers {
         this.damageRecord = damageRecord;
         this.snapshots = snapshots;
         this.verifier = verifier;
-        sender = new CheckpointSender(context.fileDeleter()::discardPath);
-        receiver = new CheckpointReceiver(paths.getIncoming());
+        sender = new CheckpointSender(partition, context.fileDeleter()::discardPath);
+        receiver = new CheckpointReceiver(partition, paths, context);
     }
 
     public Pacer getTransferPacer() {
@@ -60,7 +64,15 @@ public final class StoreTransfers {
 
     /** Serves one {@link #receiveCheckpoint} call of another replica. The caller sets timeouts and closes the streams. */
     public void sendCheckpoint(InputStream input, OutputStream output, Pacer pacer) throws IOException {
-        runSend(() -> sender.sendSnapshot(input, output, pacer, snapshots::createSnapshot));
+        runSend(() -> sender.sendSnapshot(input, output, pacer, minimumIndex -> {
+            requestedIndex = minimumIndex;
+            return snapshots.createSnapshot(minimumIndex);
+        }));
+    }
+
+    /** Returns the lowest log index of a checkpoint that the last receiver has accepted. Does not block. */
+    public long getRequestedIndex() {
+        return requestedIndex;
     }
 
     /** Runs {@code send}, and verifies the store if either end has found the files damaged. */
@@ -84,25 +96,23 @@ public final class StoreTransfers {
      * Copies and verifies the checkpoint of the replica that runs {@link #sendCheckpoint}, for {@link
      * #installReceived}. The store is unchanged. After an exception, the next call reuses the bytes received so far.
      *
-     * @return false if the sender has no checkpoint at or after both {@code minimumIndex} and the store's
+     * @return false if the sender has no checkpoint that {@code options} accept, at or after the store's
      */
-    public boolean receiveCheckpoint(InputStream input, OutputStream output, long minimumIndex, Pacer pacer)
+    public boolean receiveCheckpoint(InputStream input, OutputStream output, ReceiveOptions options, Pacer pacer)
             throws IOException {
         Manifest manifest = files.getManifest();
-        long requiredIndex = Math.max(Math.max(0, minimumIndex), manifest.getIndex());
+        long requiredIndex = Math.max(Math.max(0, options.minimumIndex()), manifest.getIndex());
         // A copy that replaces a checkpoint may use the reserve, because it frees the older files.
         long reserveBytes =
                 manifest.checkpoint() == null ? DiskReserve.computeBytes(Files.getFileStore(paths.root())) : 0;
         CheckpointSnapshot own = damageRecord.hasDamage() ? null : snapshots.createSnapshot(0);
         try {
             return receiver.receiveSnapshot(
-                    input,
-                    output,
-                    requiredIndex,
+                    new TransferStream(input, output),
+                    options.withMinimumIndex(requiredIndex),
                     reserveBytes,
                     own,
-                    pacer,
-                    copiedNames -> verifyIncoming(copiedNames::contains));
+                    pacer);
         } finally {
             if (own != null) {
                 discardQuietly(own.directory());
@@ -117,7 +127,7 @@ public final class StoreTransfers {
 
     /** Verifies the incoming files whose names {@code newNames} accepts, and replaces the store without loading them. */
     public void installIncoming(long minimumIndex, Predicate<String> newNames) throws IOException {
-        verifyIncoming(newNames);
+        FileVerifier.verifyFiles(paths.getIncoming(), partition, newNames, new Pacer(Long.MAX_VALUE));
         installReceived(minimumIndex, _ -> true);
     }
 
@@ -137,7 +147,14 @@ public final class StoreTransfers {
                         "received checkpoint has index=%s, expected %s or more".formatted(index, requiredIndex));
             }
             List<Path> supersededPaths = new QuarantinedStores(partition, paths).listSuperseded(index);
-            T result = files.loadAndCommit(moveIncoming(previous.storeNumber() + 1), loader);
+            T result;
+            try {
+                result = files.loadAndCommit(moveIncoming(previous.storeNumber() + 1), loader);
+            } catch (DamagedStoreException | UndecodableContentException failure) {
+                receiver.recordLoadFailure();
+                throw failure;
+            }
+            receiver.recordInstallation();
             damageRecord.clearDamage();
             Stream.of(paths.getStore(previous.storeNumber()), paths.getDamageMarker())
                     .forEach(this::discardQuietly);
@@ -150,10 +167,6 @@ public final class StoreTransfers {
     void deleteExpiredFiles() throws IOException {
         sender.deleteExpiredSnapshot();
         receiver.deleteExpiredFiles();
-    }
-
-    private void verifyIncoming(Predicate<String> newNames) throws IOException {
-        FileVerifier.verifyFiles(paths.getIncoming(), partition, newNames, new Pacer(Long.MAX_VALUE));
     }
 
     /** Makes the incoming files the store {@code storeNumber}, and returns its manifest. */

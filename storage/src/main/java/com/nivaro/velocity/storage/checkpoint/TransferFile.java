@@ -49,7 +49,7 @@ public record TransferFile(String name, long byteCount) {
                 if (isPresent) {
                     stream.sendMessage(
                             new ByteWriter().writeLong(hashBlock(block)).toByteArray());
-                    isPresent = stream.receiveBoolean();
+                    isPresent = stream.receivePresence();
                 }
                 if (!isPresent) {
                     pacer.acquireBytes(block.length);
@@ -72,6 +72,17 @@ public record TransferFile(String name, long byteCount) {
                 content.write(block);
             }
             finishOrDelete(content, path);
+        }
+    }
+
+    /** Makes the new file {@code target} a synced copy of this file at {@code source}. */
+    void copyContent(Path source, Path target, Pacer pacer) throws IOException {
+        try (var input = new DirectInputStream(source);
+                var output = new DirectOutputStream(PrivateFiles.createFileIfAbsent(target), 0, pacer)) {
+            for (long offset = 0; offset < byteCount; offset += TransferStream.BLOCK_BYTES) {
+                output.write(readBlock(input, offset));
+            }
+            output.finishFile();
         }
     }
 

@@ -3,6 +3,7 @@ package com.nivaro.velocity.storage.checkpoint;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.Hashes;
+import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -21,6 +22,7 @@ public final class TransferStream {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(TransferStream.class);
     private static final int MAX_MESSAGE_BYTES = 16 << 20;
+    private static final byte DAMAGE_REPORT = 2;
 
     private final DataInputStream input;
     private final DataOutputStream output;
@@ -54,6 +56,20 @@ public final class TransferStream {
         }
     }
 
+    /** Ends a transfer whose files have arrived damaged. The sender either offers the next file or awaits the result. */
+    void reportDamage(boolean isFileOffered) {
+        if (!isFileOffered) {
+            reportResult(false);
+            return;
+        }
+        try {
+            receiveMessage();
+            sendMessage(new byte[] {DAMAGE_REPORT});
+        } catch (IOException failure) {
+            LOGGER.debug("Cannot report damage to the sender", failure);
+        }
+    }
+
     public byte[] receiveMessage() throws IOException {
         int length = input.readInt();
         if (length < 1 || length > MAX_MESSAGE_BYTES) {
@@ -70,5 +86,14 @@ public final class TransferStream {
 
     public boolean receiveBoolean() throws IOException {
         return new ByteReader(receiveMessage()).readBoolean();
+    }
+
+    /** Returns whether the receiver has the block that was offered. */
+    boolean receivePresence() throws IOException {
+        byte[] message = receiveMessage();
+        if (message[0] == DAMAGE_REPORT) {
+            throw new DamagedStoreException("the receiver of a transfer has found a wrong checksum");
+        }
+        return new ByteReader(message).readBoolean();
     }
 }

@@ -160,6 +160,11 @@ public final class HistoryStore implements AutoCloseable {
         segments.loadDictionaries(resources.appendPacer);
     }
 
+    /** See {@link SegmentStore#setLogIndex}. */
+    public void setLogIndex(long index) {
+        segments.setLogIndex(index);
+    }
+
     /** Adds the records of a checkpoint, and drops the segments that have expired. */
     public void appendRecords(RecordGeneration records, RecordExpiry expiry, Committer committer) throws IOException {
         appendRecords(appender -> addGeneration(records, appender), expiry, committer);

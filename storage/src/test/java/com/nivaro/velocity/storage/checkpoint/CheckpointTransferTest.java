@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.nivaro.velocity.processor.format.RecordExpiry;
+import com.nivaro.velocity.processor.state.CheckpointAncestry;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Pacer;
@@ -17,6 +18,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.Pipe;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -35,6 +37,7 @@ class CheckpointTransferTest {
     private Pacer pacer = new Pacer(Long.MAX_VALUE);
     private StoreFixture source;
     private StoreFixture target;
+    private CheckpointAncestry ancestry = CheckpointAncestry.UNKNOWN;
     private long receivedBytes;
     private IOException senderFailure;
 
@@ -126,6 +129,127 @@ class CheckpointTransferTest {
         target.store.getVerifier().reportDamage(new DamagedStoreException("a page fails its checksum"));
         transferCheckpoint(0, NO_FAULT);
         assertThat(receivedBytes).isGreaterThan(firstBytes);
+    }
+
+    @Test
+    void copiesOnlyTheMissedRecordsOfAStoreWithOtherFiles() throws Exception {
+        ancestry = (_, _) -> true;
+        target.writeCheckpointsThrough(8);
+        source.writeCheckpointsThrough(8);
+        long initialBytes = countHistoryBytes(source);
+        source.writeCheckpointsThrough(10);
+
+        transferCheckpoint(0, NO_FAULT);
+
+        assertThat(receivedBytes).isLessThan(2 * (countHistoryBytes(source) - initialBytes));
+        assertThat(target.findFiles("catch-up")).isEmpty();
+        target.assertStateAt(10);
+        assertThat(target.scanOffsets(0, 0)).isEqualTo(source.scanOffsets(0, 0));
+        target.writeCheckpointsThrough(11);
+        target.reopenStore();
+        target.assertStateAt(11);
+        target.store.getVerifier().verifyChecksums();
+    }
+
+    @Test
+    void copiesAllFilesIfTheSenderHasAnotherHistory() throws Exception {
+        ancestry = Arrays::equals;
+        target.writeCheckpointsThrough(8);
+        source.writeCheckpointsThrough(9);
+
+        transferCheckpoint(0, NO_FAULT);
+
+        assertThat(receivedBytes).isGreaterThan(countHistoryBytes(source));
+        target.assertStateAt(9);
+    }
+
+    @Test
+    void appendsNoRecordOfADamagedSenderAndContinuesWithAnother(@TempDir Path directory) throws Exception {
+        ancestry = (_, _) -> true;
+        target.writeCheckpointsThrough(8);
+        source.writeCheckpointsThrough(11);
+        Path segment = source.findLargestFile("segment-.*");
+        StoreFixture.flipByte(segment, Files.size(segment) * 19 / 20);
+
+        assertThatIOException().isThrownBy(() -> transferCheckpoint(0, NO_FAULT));
+
+        long firstBytes = receivedBytes;
+        assertThat(source.store.hasDamage()).isTrue();
+        assertThat(target.store.hasDamage()).isFalse();
+        target.reopenStore();
+        target.assertStateAt(8);
+        replaceSource(directory, 11);
+        transferCheckpoint(0, NO_FAULT);
+        assertThat(receivedBytes).isLessThan(firstBytes);
+        target.assertStateAt(11);
+        assertThat(target.scanOffsets(0, 0)).isEqualTo(source.scanOffsets(0, 0));
+    }
+
+    @Test
+    void copiesFilesAfterItsOwnRecordsTurnOutDamaged() throws Exception {
+        ancestry = (_, _) -> true;
+        target.writeCheckpointsThrough(8);
+        source.writeCheckpointsThrough(9);
+        StoreFixture.flipByte(target.findLargestFile("dictionary-.*"), 100);
+
+        assertThatIOException().isThrownBy(() -> transferCheckpoint(0, NO_FAULT));
+        transferCheckpoint(0, NO_FAULT);
+
+        assertThat(source.store.hasDamage()).isFalse();
+        target.store.getVerifier().verifyChecksums();
+        target.assertStateAt(9);
+    }
+
+    @Test
+    void keepsMostOfACopyWhoseSourceIsLost(@TempDir Path directory) throws Exception {
+        ancestry = (_, _) -> true;
+        for (int count = 0; count < 8; count++) {
+            source.writeSealedCheckpoint();
+        }
+        long totalBytes = countHistoryBytes(source);
+        target.close();
+        target = new StoreFixture(directory.resolve("empty"), RECORD_COUNT);
+        assertThatIOException().isThrownBy(() -> transferCheckpoint(0, totalBytes * 9 / 10));
+        target.reopenStore();
+        replaceSource(directory.resolve("other"), 10);
+
+        assertThat(transferCheckpoint(0, NO_FAULT)).isNull();
+        assertThat(source.store.getTransfers().getRequestedIndex()).isEqualTo(11);
+        source.writeCheckpointsThrough(11);
+        transferCheckpoint(0, NO_FAULT);
+
+        assertThat(receivedBytes).isLessThan(totalBytes / 3);
+        target.assertStateAt(11);
+        assertThat(target.scanOffsets(0, 0)).isEqualTo(source.scanOffsets(0, 0));
+        target.store.getVerifier().verifyChecksums();
+    }
+
+    @Test
+    void readsNoCompleteFileAgainAfterBothEndsHaveRestarted() throws Exception {
+        source.writeSealedCheckpoint();
+        assertThatIOException().isThrownBy(() -> transferCheckpoint(0, countHistoryBytes(source) - 100_000));
+        source.reopenStore();
+        target.reopenStore();
+        // A comparison of this file's blocks would copy the damage, and the verification would refuse it.
+        StoreFixture.flipByte(source.findLargestFile("segment-.*"), 5);
+
+        transferCheckpoint(0, NO_FAULT);
+
+        target.store.getVerifier().verifyChecksums();
+        target.assertStateAt(4);
+    }
+
+    private void replaceSource(Path directory, long lastIndex) throws IOException {
+        source.close();
+        source = new StoreFixture(directory, RECORD_COUNT);
+        source.writeCheckpointsThrough(lastIndex);
+    }
+
+    private static long countHistoryBytes(StoreFixture fixture) throws IOException {
+        return fixture.findFiles("(segment|index|dictionary|heads)-.*").stream()
+                .filter(path -> path.getParent().getFileName().toString().startsWith("store-"))
+                .mapToLong(path -> path.toFile().length())
+                .sum();
     }
 
     @Test
@@ -243,8 +367,7 @@ class CheckpointTransferTest {
             var listing = new ByteArrayOutputStream();
             new TransferStream(InputStream.nullInputStream(), listing)
                     .sendMessage(new ByteWriter()
-                            .writeList(
-                                    List.of(new CheckpointSnapshot.Offer(file, 0)), CheckpointSnapshot.Offer::writeTo)
+                            .writeList(List.of(new Offer(file, 0)), Offer::writeTo)
                             .toByteArray());
             assertThatIOException()
                     .isThrownBy(() -> target.store
@@ -252,7 +375,7 @@ class CheckpointTransferTest {
                             .receiveCheckpoint(
                                     new ByteArrayInputStream(listing.toByteArray()),
                                     OutputStream.nullOutputStream(),
-                                    0,
+                                    ReceiveOptions.createForFiles(0),
                                     pacer))
                     .withMessageContaining("malformed");
         }
@@ -262,28 +385,14 @@ class CheckpointTransferTest {
 
     @Test
     void usesNoDiskReserveAndKeepsNoFilesOfACopyThatDoesNotFit(@TempDir Path directory) throws IOException {
-        var listing = new ByteArrayOutputStream();
-        new TransferStream(InputStream.nullInputStream(), listing)
-                .sendMessage(new ByteWriter()
-                        .writeList(
-                                List.of(new CheckpointSnapshot.Offer(new TransferFile("manifest", 100), 0)),
-                                CheckpointSnapshot.Offer::writeTo)
-                        .toByteArray());
         Path incoming = Files.createDirectory(directory.resolve("incoming"));
         Files.write(incoming.resolve("manifest"), new byte[50]);
         long reserveBytes = Files.getFileStore(directory).getTotalSpace();
+        var stream = new TransferStream(InputStream.nullInputStream(), OutputStream.nullOutputStream());
+        var receiver = new FileReceiver(0, new IncomingFiles(incoming), null, stream, reserveBytes, pacer);
+        receiver.requestFiles(List.of(new Offer(new TransferFile("manifest", 100), 0)), _ -> true);
 
-        assertThatIOException()
-                .isThrownBy(() -> new CheckpointReceiver(incoming)
-                        .receiveSnapshot(
-                                new ByteArrayInputStream(listing.toByteArray()),
-                                OutputStream.nullOutputStream(),
-                                0,
-                                reserveBytes,
-                                null,
-                                pacer,
-                                _ -> {}))
-                .withMessageContaining("needs 50 more bytes");
+        assertThatIOException().isThrownBy(receiver::receiveFiles).withMessageContaining("needs 50 more bytes");
         assertThat(incoming).doesNotExist();
     }
 
@@ -331,7 +440,9 @@ class CheckpointTransferTest {
                         return count;
                     }
                 }) {
-            return target.store.getTransfers().receiveCheckpoint(input, output, minimumIndex, pacer)
+            return target.store
+                            .getTransfers()
+                            .receiveCheckpoint(input, output, new ReceiveOptions(minimumIndex, ancestry, true), pacer)
                     ? target.store.getTransfers().installReceived(minimumIndex, loader)
                     : null;
         } finally {

@@ -208,6 +208,16 @@ final class StoreFixture implements AutoCloseable {
                         createRecords(index, recordCount, (key, value) -> TestRecords.putRecord(records, key, value)));
     }
 
+    /** Writes the next checkpoint, whose events start a new segment. */
+    void writeSealedCheckpoint() throws IOException {
+        long index = getIndex() + 1;
+        var expiry = new RecordExpiry(index, 0, 0, List.of(new RecordExpiry.Stream(1, Long.MIN_VALUE)));
+        writeRecords(
+                expiry,
+                records ->
+                        createRecords(index, recordCount, (key, value) -> TestRecords.putRecord(records, key, value)));
+    }
+
     /** Writes the next checkpoint with the records that {@code source} puts. */
     void writeRecords(RecordExpiry expiry, Consumer<RecordGeneration> source) throws IOException {
         writeCut(getIndex() + 1, expiry, source);

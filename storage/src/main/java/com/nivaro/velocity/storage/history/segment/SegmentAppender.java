@@ -18,17 +18,25 @@ public final class SegmentAppender implements Closeable {
     private final StateDraft draft;
     private final IndexEntrySink sink;
     private final long logTime;
+    private final long logIndex;
     private final Consumer<@Nullable SegmentState> completion;
     private final List<SegmentWriter> writers = new ArrayList<>();
     private final ByteReader reader = new ByteReader();
     private @Nullable SegmentWriter lastWriter;
     private boolean isComplete;
+    private boolean acceptsFirstVersions = true;
 
     /** {@code completion} receives the prepared state, or null if the append has been abandoned. */
-    SegmentAppender(StateDraft draft, IndexEntrySink sink, long logTime, Consumer<@Nullable SegmentState> completion) {
+    SegmentAppender(
+            StateDraft draft,
+            IndexEntrySink sink,
+            long logTime,
+            long logIndex,
+            Consumer<@Nullable SegmentState> completion) {
         this.draft = draft;
         this.sink = sink;
         this.logTime = logTime;
+        this.logIndex = logIndex;
         this.completion = completion;
     }
 
@@ -60,8 +68,25 @@ public final class SegmentAppender implements Closeable {
             case RecordLayout.KIND_OUTBOX -> getWriter(SegmentKind.OUTBOX, 0);
             default -> getWriter(SegmentKind.PERMANENT, 0);
         };
-        writer.addRecord(fingerprint, key, keyOffset, keyLength, value, valueOffset, valueLength);
+        writer.addRecord(fingerprint, acceptsFirstVersions, key, keyOffset, keyLength, value, valueOffset, valueLength);
         lastWriter = writer;
+    }
+
+    /**
+     * Like {@link #addRecord}, for a record of a {@link SegmentTail}, whose value directly follows its key. A later version
+     * stays before the first versions that follow it, so that repeated copies do not move it further from its put.
+     */
+    public void addCopiedRecord(boolean isFirstVersion, byte[] array, int keyOffset, int keyLength, int valueLength)
+            throws IOException {
+        if (keyLength + valueLength > MAX_RECORD_BYTES) {
+            throw new MalformedDataException(
+                    "a record has keyLength=%s and valueLength=%s".formatted(keyLength, valueLength));
+        }
+        if (isFirstVersion && !acceptsFirstVersions && lastWriter != null) {
+            lastWriter.writeRows();
+        }
+        acceptsFirstVersions = isFirstVersion;
+        addRecord(array, keyOffset, keyLength, array, keyOffset + keyLength, valueLength);
     }
 
     /** Writes the remaining rows, syncs the files and their directory, and returns the state for the manifest. */
@@ -102,7 +127,7 @@ public final class SegmentAppender implements Closeable {
                 return writers.get(index);
             }
         }
-        writers.add(new SegmentWriter(kind, streamId, draft, sink, logTime));
+        writers.add(new SegmentWriter(kind, streamId, draft, sink, logTime, logIndex));
         return writers.getLast();
     }
 }

@@ -5,11 +5,15 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.storage.history.segment.block.BlockFile;
 import com.nivaro.velocity.storage.history.segment.dictionary.DictionaryState;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -86,6 +90,38 @@ public record SegmentState(
     /** Returns a hash of each file's committed content by its name. */
     public Map<String, Long> listContentHashes() {
         return listBlockFiles().stream().collect(Collectors.toMap(BlockFile::getName, BlockFile::contentHash));
+    }
+
+    /** Returns this state with the end offsets of {@code other}, which has at least the same events. */
+    public SegmentState withEndOffsets(SegmentState other) {
+        return new SegmentState(nextFileId, segments, dictionaries, other.endOffsets);
+    }
+
+    /** Returns this state without the events of each stream from the first segment whose file fails {@code isPresent}. */
+    public SegmentState dropNewestEvents(Predicate<String> isPresent) {
+        Map<Integer, Long> keptEndOffsets = new HashMap<>(endOffsets);
+        Set<Integer> cutStreamIds = new HashSet<>();
+        Set<Long> cutDictionaryIds = new HashSet<>();
+        List<Segment> keptSegments = new ArrayList<>();
+        for (Segment segment : segments) {
+            boolean isMissing = segment.file().pageCount() > 0
+                    && !isPresent.test(segment.file().getName());
+            if (segment.kind() == SegmentKind.EVENTS && isMissing && cutStreamIds.add(segment.streamId())) {
+                keptEndOffsets.put(segment.streamId(), segment.startOffset());
+            }
+            if (segment.kind() == SegmentKind.EVENTS && cutStreamIds.contains(segment.streamId())) {
+                cutDictionaryIds.add(segment.dictionaryId());
+            } else {
+                keptSegments.add(segment);
+            }
+        }
+        Set<Long> usedIds = keptSegments.stream().map(Segment::dictionaryId).collect(Collectors.toSet());
+        List<DictionaryState> keptDictionaries = dictionaries.stream()
+                .filter(dictionary -> usedIds.contains(dictionary.getId()))
+                .map(dictionary ->
+                        cutDictionaryIds.contains(dictionary.getId()) ? dictionary.withoutHeads() : dictionary)
+                .toList();
+        return new SegmentState(nextFileId, keptSegments, keptDictionaries, keptEndOffsets);
     }
 
     List<BlockFile> listBlockFiles() {

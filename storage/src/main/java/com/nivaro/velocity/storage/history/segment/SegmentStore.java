@@ -33,6 +33,7 @@ public final class SegmentStore implements Closeable {
     }
 
     private final StoreContext context;
+    private long logIndex;
     private SegmentState prepared;
     private volatile SegmentState published;
 
@@ -60,9 +61,17 @@ public final class SegmentStore implements Closeable {
         return published;
     }
 
+    /**
+     * Sets a log index after which no record of the store or of the following appends was put. It is the sort key of their
+     * blocks without events, for {@link SegmentTail}. Release 0.3.0 wrote the key 0.
+     */
+    public void setLogIndex(long index) {
+        logIndex = index;
+    }
+
     /** {@code logTime} is that of the checkpoint. */
     public SegmentAppender beginAppend(long logTime, IndexEntrySink sink, Pacer pacer) {
-        return new SegmentAppender(new StateDraft(context, prepared, pacer), sink, logTime, state -> {
+        return new SegmentAppender(new StateDraft(context, prepared, pacer), sink, logTime, logIndex, state -> {
             if (state == null) {
                 unloadDictionaries();
             } else {

@@ -20,6 +20,7 @@ final class SegmentWriter {
     private final StateDraft draft;
     private final IndexEntrySink sink;
     private final long logTime;
+    private final long logIndex;
     private final RecordParser parser = new RecordParser();
 
     /** First versions or outcomes. They are written before {@link #otherRows}. */
@@ -34,12 +35,13 @@ final class SegmentWriter {
     private long endOffset;
     private long highestTime;
 
-    SegmentWriter(SegmentKind kind, int streamId, StateDraft draft, IndexEntrySink sink, long logTime) {
+    SegmentWriter(SegmentKind kind, int streamId, StateDraft draft, IndexEntrySink sink, long logTime, long logIndex) {
         this.kind = kind;
         this.streamId = streamId;
         this.draft = draft;
         this.sink = sink;
         this.logTime = logTime;
+        this.logIndex = logIndex;
         leadingRows = new PendingRows(kind == SegmentKind.EVENTS);
         endOffset = draft.getEndOffset(streamId);
     }
@@ -49,11 +51,18 @@ final class SegmentWriter {
     }
 
     void addRecord(
-            long fingerprint, byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength)
+            long fingerprint,
+            boolean mayBeFirstVersion,
+            byte[] key,
+            int keyOffset,
+            int keyLength,
+            byte[] value,
+            int valueOffset,
+            int valueLength)
             throws IOException {
         boolean hasHeader = kind == SegmentKind.EVENTS || kind == SegmentKind.ANSWERS;
         long offset = hasHeader ? parser.readHeader(value, valueOffset, valueLength) : RecordParser.NO_OFFSET;
-        boolean isFirstVersion = kind == SegmentKind.EVENTS && offset >= endOffset;
+        boolean isFirstVersion = mayBeFirstVersion && kind == SegmentKind.EVENTS && offset >= endOffset;
         // An id can be used again after it has expired, and the new event must follow the versions of the old one.
         if (lastRows.isFull()
                 || (isFirstVersion
@@ -107,8 +116,10 @@ final class SegmentWriter {
         Segment segment = draft.openSegment(kind, streamId, logTime);
         Dictionary dictionary = kind == SegmentKind.EVENTS ? draft.loadDictionary(segment.dictionaryId()) : null;
         BlockWriter writer = draft.getWriter(segment);
-        long writtenOffset = leadingRows.writeRows(segment, writer, dictionary, segment.endOffset(), sink);
-        otherRows.writeRows(segment, writer, dictionary, writtenOffset, sink);
+        long sortKey = kind == SegmentKind.EVENTS ? segment.endOffset() : logIndex;
+        sortKey = leadingRows.writeRows(segment, writer, dictionary, sortKey, sink);
+        otherRows.writeRows(segment, writer, dictionary, sortKey, sink);
+        long writtenOffset = kind == SegmentKind.EVENTS ? sortKey : 0;
         draft.updateSegment(segment.withRecords(recordCount, highestTime, logTime, writtenOffset));
         laterVersionFilter.clear();
         highestTime = 0;

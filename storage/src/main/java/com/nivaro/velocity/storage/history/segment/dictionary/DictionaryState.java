@@ -117,6 +117,11 @@ public record DictionaryState(
                 streamId, phase, entryCount, valueBytes, texts, landmarks, newHeads, newBlockNumber, fullBlockNumber);
     }
 
+    /** Forgets the newest blocks, some of which are gone, and lets no further segment use the dictionary. */
+    public DictionaryState withoutHeads() {
+        return withHeads(createHeadsFile(getId(), texts.salt()), 0).withPhase(isRetired() ? phase : Phase.EXPIRING);
+    }
+
     public DictionaryState withPhase(Phase newPhase) {
         return new DictionaryState(
                 streamId, newPhase, entryCount, valueBytes, texts, landmarks, heads, headsBlockNumber, fullBlockNumber);

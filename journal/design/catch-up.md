@@ -1,0 +1,66 @@
+# Catching up by records
+
+## Problem
+
+Replicas share no files: each cuts its checkpoints at its own entries, and has its own salts, dictionaries and index seeds. A replica that its peers' log
+no longer reached therefore copied its whole partition: 1,759 MiB after it had missed 165 MiB, and 200 GB after a reboot of more than 5 minutes at peak.
+A copy also changed its source after any attempt that failed later than 1 s, and the next source had other files, so a pause of one second restarted it from zero.
+
+## Options
+
+The store has 100 million payments in 4 partitions, on three separate replicas (`benchmarks/preload --separate-replicas`). A replica has 2,837 MiB of segments and dictionaries,
+897 MiB of index files and 158 MiB of windows. It has missed 178 MiB. All nodes and the generator share 4 CPUs of a busy machine.
+
+| Design | Copied besides the windows, MiB | Receiver's CPU, s | Basis |
+|---|---:|---:|---|
+| All files, as before | 3,700 | 9.5 | Measured, as a rebuild |
+| Identical segments, and the sender's index | At least 1,030 | 2.6 | Calculated: the missed segments and the index, at the CPU time of files |
+| Identical segments, and an index built from them | 135, or up to 1,160 with the open segments | Between the two others | Calculated |
+| **Records (chosen)** | **220** | **8.6** | Measured |
+
+Identical segments were not built. They are cheaper per byte, and would let backups change their source and one replica encode for all. But:
+
+- The index is a quarter of the bytes, and depends on when each replica merges. Copying it costs 48 GB of 200 GB for any outage. Building it needs the keys of every
+  copied record, which is the decoding that this design was meant to avoid.
+- Every byte of a segment would have to follow from the log. A dictionary's bound is a share of its node's memory, a replica takes a checkpoint early when its own memory is short,
+  and key state and expired events are reclaimed in the background. Each would become a logged decision, and a replica with less memory could not follow it.
+- The files of 0.3.0 differ already, so a cluster with 200 GB would gain nothing until each partition was copied once more.
+
+Records cost 2 µs of the receiver's CPU each, about 20 times as much per stored byte as files. So the receiver takes files unless the records are less than half of them,
+which also bounds a copy by twice what was missed.
+
+## Finding the records
+
+Only the first version of an event has the offset of its put. The sender needs a position before which the receiver has everything.
+
+| Records | Position |
+|---|---|
+| Events and their updates | The block of the receiver's newest event, by the sort keys that scans use. Earlier first versions are skipped |
+| Others | The sort key of their blocks was always 0, and now holds the log index of the checkpoint. The format is unchanged, and 0.3.0 ignores the key |
+
+A list of such positions in the manifest would have needed a new format, and thinning. Segment times were too coarse, because a segment of outcomes can span days.
+
+The sender repeats a few records that the receiver has. That is harmless only if each key's versions arrive in order and to the end:
+
+- A repeated update would hide a newer event that reuses its id, so that event is repeated too, as a later version.
+- An update is stored after the batch of events in which it was put. An interrupted copy can so have events without earlier updates, and the next attempt starts two batches back.
+  The receiver writes its batch whenever an update is followed by an event, or each copy would move updates further from their puts.
+- **The first version kept its progress at any block.** `CatchUpTest` failed in its first seed: the receiver had got an old key state again, the connection broke before the newer one, and the
+  next sender's blocks began after both. A reclaimed key state also moves to a later block, so a block's key does not prove that earlier puts have been sent. Progress in
+  records other than events is now kept only at the end of their kind.
+
+The receiver's checkpoint must lie on the sender's history. Its offset alone does not show that after accepted data loss or a rollback of two disks, so the two lineages are compared.
+They record restarts only from feature level 3, which also guarantees that no sender is of 0.3.0.
+
+## Changing the source of a copy of files
+
+The sender lists the index, the dictionaries and the other records first, and the segments of events last, oldest first. The index treats a segment that the manifest lacks as expired.
+So the verified part of an interrupted copy is a valid store, and another sender can complete it by records. That pays only when more than half has arrived.
+
+Before that, the receiver returns to the same source for as long as the copy has run, which costs at most twice the better choice. A verified file has a marker, and is not read again.
+
+## What it costs
+
+- A replica keeps its own old records, so a divergence in the last 5 s before its outage, which no comparison has seen, is no longer overwritten by the copy. A quarantined or damaged replica still copies files.
+- The open segments and dictionaries are copied within the receiver's disk, up to 256 MiB each, because its own store may append to them again after a failed attempt.
+- Backups still depend on their source.
