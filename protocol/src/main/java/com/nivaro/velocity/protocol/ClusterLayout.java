@@ -47,7 +47,8 @@ public final class ClusterLayout {
 
     /**
      * Computes the initial map. Partitions are assigned to the nodes of each zone in turn, in runs of three, which
-     * share a shard and prefer owners in different zones, so every shard owns a third of its partitions.
+     * prefer owners in different zones. The last runs are shorter, so that the nodes of a zone differ by at most one replica.
+     * A run shares a shard only where its node is likely to have a run for every shard.
      */
     public ClusterLayout(UUID clusterId, int partitionCount, List<NodeAddress> nodes) {
         this(
@@ -327,15 +328,27 @@ public final class ClusterLayout {
                         .toList())
                 .toList();
         List<Placement> placements = new ArrayList<>();
+        Map<Integer, Integer> replicaCounts = new HashMap<>();
         for (int partition = 0; partition < partitionCount; partition++) {
-            int run = partition / ZONE_COUNT;
-            List<Location> locations = nodeIdsByZone.stream()
-                    .map(nodeIds -> new Location(nodeIds.get(run % nodeIds.size()), run / nodeIds.size()))
-                    .toList();
+            List<Location> locations = new ArrayList<>();
+            for (List<Integer> nodeIds : nodeIdsByZone) {
+                int nodeId = nodeIds.get(findInitialRank(partition, partitionCount, nodeIds.size()));
+                int replicaIndex = replicaCounts.merge(nodeId, 1, Integer::sum) - 1;
+                // With a slot for each replica, a shard count that is a multiple of 3 gives a shard all owners or none.
+                boolean sharesSlot = nodeIds.size() == 1 || partitionCount % (3 * ZONE_COUNT * nodeIds.size()) == 0;
+                locations.add(new Location(nodeId, sharesSlot ? replicaIndex / ZONE_COUNT : replicaIndex));
+            }
             placements.add(Placement.createStable(locations, 0, partition % ZONE_COUNT));
         }
         placements.add(placements.get(0));
         return placements;
+    }
+
+    /** Returns the index of the partition's node among the {@code nodeCount} of a zone. */
+    private static int findInitialRank(int partition, int partitionCount, int nodeCount) {
+        int remainingCount = partitionCount % (ZONE_COUNT * nodeCount);
+        int remainingIndex = partition - (partitionCount - remainingCount);
+        return remainingIndex < 0 ? partition / ZONE_COUNT % nodeCount : remainingIndex * nodeCount / remainingCount;
     }
 
     private static List<String> listZones(List<NodeAddress> nodes) {

@@ -43,6 +43,31 @@ class ClusterLayoutTest {
     }
 
     @Test
+    void balancesReplicasAndOwnersWithinOneForEveryNodeCount() {
+        for (int partitionCount : new int[] {6, 20, 48, 192}) {
+            for (int nodeCount = 3; nodeCount <= 60; nodeCount += 3) {
+                ClusterLayout layout = new ClusterLayout(CLUSTER_ID, partitionCount, createNodes(nodeCount));
+                for (NodeAddress node : layout.getNodes()) {
+                    List<Integer> partitions = layout.getPartitions(node.id(), 0, 1);
+                    assertThat(partitions)
+                            .hasSizeBetween(3 * partitionCount / nodeCount, (3 * partitionCount + nodeCount - 1) / nodeCount)
+                            .filteredOn(partition -> layout.getPreferredOwner(partition).equals(node))
+                            .hasSizeBetween(partitionCount / nodeCount, (partitionCount + nodeCount - 1) / nodeCount);
+                }
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"36, 4, 1", "48, 3, 1", "24, 2, 3"})
+    void usesEveryShardOfANodeWithFewReplicas(int nodeCount, int shardCount, int replicasPerShard) {
+        ClusterLayout layout = new ClusterLayout(CLUSTER_ID, 48, createNodes(nodeCount));
+        for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
+            assertThat(layout.getPartitions(nodeCount, shardIndex, shardCount)).hasSize(replicasPerShard);
+        }
+    }
+
+    @Test
     void spreadsSequentialCardNumbersEvenly() {
         ClusterLayout layout = new ClusterLayout(CLUSTER_ID, 18, createNodes(3));
         int[] counts = new int[18];
