@@ -40,6 +40,7 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
     private final ObjLongConsumer<CommandLog> digestListener;
 
     private ReadQueue reads;
+    private long proposalDeadlineNanos;
     private long appliedBytes;
 
     Replica(ShardContext context, ShardDeltas shardDeltas, RecoveredPartition recovered, long nowNanos) {
@@ -101,14 +102,20 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
         return suspectDeltaReceiver;
     }
 
-    /** Does all work that is due, and returns the next deadline. */
-    long poll(long nowNanos) {
+    /** Turns input into log writes and messages, which the host can then send while {@link #finishPoll} applies entries. */
+    void beginPoll(long nowNanos) {
         if (writes.isProposalDue(nowNanos)) {
             deltas.proposeCommands(writes.findCommandLog(), nowNanos);
             suspectDeltaReceiver.poll(writes.findCommandLog(), nowNanos);
         }
-        long deadline = writes.proposeCommands(digestListener, nowNanos);
-        deadline = Math.min(deadline, raft.poll(nowNanos));
+        proposalDeadlineNanos = writes.proposeCommands(digestListener, nowNanos);
+        writes.getForwarder().sendBatch();
+        raft.sendEarly(nowNanos);
+    }
+
+    /** Does all other work that is due, and returns the next deadline. */
+    long finishPoll(long nowNanos) {
+        long deadline = Math.min(proposalDeadlineNanos, raft.poll(nowNanos));
         deadline = Math.min(deadline, writes.poll(nowNanos));
         deadline = Math.min(deadline, reads.poll(nowNanos));
         if (context.pollSchedule().tryStartMaintenance(partition, nowNanos)) {

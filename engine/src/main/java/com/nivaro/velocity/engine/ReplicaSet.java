@@ -17,6 +17,7 @@ final class ReplicaSet implements AutoCloseable {
     private final List<Replica> replicas = new ArrayList<>();
     private final @Nullable Replica[] replicasByPartition;
     private final List<Removal> removals = new ArrayList<>();
+    private final List<Replica> polledReplicas = new ArrayList<>();
     private final PollSchedule schedule;
     private int[] partitions = {};
 
@@ -84,14 +85,29 @@ final class ReplicaSet implements AutoCloseable {
         removals.add(new Removal(replica, onClosed));
     }
 
-    /** Polls the replicas that have input or a due deadline, and returns the next deadline of any replica. */
-    long pollReplicas(long nowNanos) {
-        long deadline = Long.MAX_VALUE;
+    /** Selects the replicas that have input or a due deadline, and lets them write what their peers and the log wait for. */
+    void beginPolls(long nowNanos) {
         for (int partition : partitions) {
             if (schedule.isPollDue(partition, nowNanos)) {
                 Replica replica = Objects.requireNonNull(replicasByPartition[partition]);
-                schedule.recordPoll(partition, replica.poll(nowNanos), replica.waitsForShard());
+                replica.beginPoll(nowNanos);
+                schedule.clearRequest(partition);
+                polledReplicas.add(replica);
             }
+        }
+    }
+
+    /** Does the other work of the selected replicas, and returns the next deadline of any replica. */
+    long finishPolls(long nowNanos) {
+        for (Replica replica : polledReplicas) {
+            schedule.setDeadline(replica.getPartition(), replica.finishPoll(nowNanos));
+            if (replica.waitsForShard()) {
+                schedule.requestPoll(replica.getPartition());
+            }
+        }
+        polledReplicas.clear();
+        long deadline = Long.MAX_VALUE;
+        for (int partition : partitions) {
             deadline = Math.min(deadline, schedule.getDeadlineNanos(partition));
         }
         return deadline;

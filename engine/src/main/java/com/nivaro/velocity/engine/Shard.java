@@ -49,6 +49,7 @@ public final class Shard implements AutoCloseable {
     private final RequestDispatcher requestDispatcher;
     private final PeerDispatcher peerDispatcher;
     private long nextMeasurementNanos;
+    private boolean hasDueWork;
 
     public Shard(ShardConfig config, ShardHost host, List<RecoveredPartition> partitions) {
         this.host = host;
@@ -203,11 +204,23 @@ public final class Shard implements AutoCloseable {
         }
         long deadline = Math.min(nextMeasurementNanos, context.clockSampler().poll(replicas.getPartitions(), nowNanos));
         deadline = Math.min(deadline, features.beginPoll(nowNanos));
-        deadline = Math.min(deadline, replicas.pollReplicas(nowNanos));
+        replicas.beginPolls(nowNanos);
+        host.flushReplication();
+        deadline = Math.min(deadline, replicas.finishPolls(nowNanos));
         deadline = Math.min(deadline, features.endPoll(nowNanos));
         deadline = Math.min(deadline, deltas.poll(nowNanos));
         inputClock.recordPoll(nowNanos, deadline);
+        hasDueWork = deadline <= nowNanos;
         return deadline;
+    }
+
+    /** Returns whether the last poll has left work that waits for neither input nor time. */
+    public boolean hasDueWork() {
+        return hasDueWork;
+    }
+
+    public long getRequestCount() {
+        return meters.getRequestCount();
     }
 
     /** Returns the known owners of this shard's partitions. */

@@ -180,6 +180,20 @@ public final class RaftReplica {
         }
     }
 
+    /** Sends the entries and acknowledgements of the next {@link #poll}, which must follow, ahead of its apply. */
+    public void sendEarly(long nowNanos) {
+        if ((!context.isPollRequested && nowNanos < deadlineNanos) || suspension != null || !context.isVerified) {
+            return;
+        }
+        context.advanceTime(nowNanos);
+        if (role instanceof OwnerRole owner) {
+            owner.advanceCommitIndex();
+            owner.sendAppends();
+        } else if (role instanceof FollowerRole follower && getOwnerNodeId() != NO_NODE) {
+            follower.sendAcknowledgement(getOwnerNodeId());
+        }
+    }
+
     /** Runs timers, applies and sends. Returns the time of the next call, which is {@code nowNanos} if work remains. */
     public long poll(long nowNanos) {
         if (!context.isPollRequested && nowNanos < deadlineNanos) {

@@ -37,6 +37,8 @@ public final class PacedEventLoop extends ClockedEventLoop {
 
     private long deferralEndNanos;
     private boolean hasDeferredWrites;
+    /** If not 0, the current iteration ends with a sleep until a multiple of this. */
+    private long tickNanos;
 
     /**
      * {@code clock} is a monotonic clock in nanoseconds, which also times the scheduled tasks. {@code iteration} returns
@@ -55,6 +57,16 @@ public final class PacedEventLoop extends ClockedEventLoop {
     /** Counts socket writes of the current iteration. */
     public void recordWrites(int count) {
         writeCount += count;
+    }
+
+    /**
+     * Ends the current iteration with a sleep until the next multiple of {@code intervalNanos}, whatever its deadline. That
+     * replaces the limit on writes, and makes the loops of a process run together. An iteration that has outlasted its tick
+     * does not sleep. Measurements: {@code journal/design/tick.md}.
+     */
+    public void requestTick(long intervalNanos) {
+        tickNanos = intervalNanos;
+        nextWriteNanos = resumeNanos;
     }
 
     /**
@@ -82,8 +94,15 @@ public final class PacedEventLoop extends ClockedEventLoop {
             hasDeferredWrites = false;
             wakeUpNanos = Math.min(wakeUpNanos, Math.min(nextWriteNanos, deferralEndNanos));
         }
-        long pauseNanos = Math.min(nextWriteNanos, resumeNanos + MAX_PAUSE_NANOS) - nowNanos;
-        if (pauseNanos >= MIN_PAUSE_NANOS && wakeUpNanos > nowNanos) {
+        long pauseNanos = wakeUpNanos > nowNanos ? Math.min(nextWriteNanos, resumeNanos + MAX_PAUSE_NANOS) - nowNanos : 0;
+        if (tickNanos > 0) {
+            // The previous sleep may have been left out just before its tick, which this iteration has then served.
+            long startNanos = resumeNanos + MIN_PAUSE_NANOS;
+            pauseNanos = startNanos - Math.floorMod(startNanos, tickNanos) + tickNanos - nowNanos;
+            nextWriteNanos = resumeNanos;
+            tickNanos = 0;
+        }
+        if (pauseNanos >= MIN_PAUSE_NANOS) {
             // Unlike a wait for sockets, this sleep is not interrupted by each packet and each queued task.
             LockSupport.parkNanos(pauseNanos);
             nowNanos = clock.getAsLong();

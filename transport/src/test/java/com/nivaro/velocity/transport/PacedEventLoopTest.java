@@ -1,5 +1,6 @@
 package com.nivaro.velocity.transport;
 
+import java.util.concurrent.atomic.AtomicReference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoopGroup;
@@ -27,6 +28,29 @@ class PacedEventLoopTest {
             loop.execute(() -> {});
             assertThat(completion).succeedsWithin(Duration.ofSeconds(30));
         } finally {
+            loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+        }
+    }
+
+    @Test
+    void startsAtMostOneIterationPerTickThoughItsDeadlineHasPassed() {
+        long tickNanos = TimeUnit.MILLISECONDS.toNanos(5);
+        AtomicReference<PacedEventLoop> tickingLoop = new AtomicReference<>();
+        AtomicLong iterationCount = new AtomicLong();
+        long startNanos = System.nanoTime();
+        tickingLoop.set(new PacedEventLoop(Thread::new, 1, System::nanoTime, () -> {
+            tickingLoop.get().requestTick(tickNanos);
+            if (iterationCount.incrementAndGet() == FLUSH_COUNT) {
+                completion.complete(true);
+            }
+            return System.nanoTime();
+        }));
+        try {
+            tickingLoop.get().execute(() -> {});
+            assertThat(completion).succeedsWithin(Duration.ofSeconds(30));
+            assertThat(System.nanoTime() - startNanos).isGreaterThan(FLUSH_COUNT / 2 * tickNanos);
+        } finally {
+            tickingLoop.get().shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
             loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
         }
     }

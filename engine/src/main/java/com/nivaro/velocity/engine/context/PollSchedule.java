@@ -52,10 +52,12 @@ public final class PollSchedule {
         return isPollRequested[partition] || nowNanos >= deadlineNanos[partition];
     }
 
-    /** Ends a poll. A replica that {@code waitsForShard} depends on state of the shard, and is part of its every poll. */
-    public void recordPoll(int partition, long nextDeadlineNanos, boolean waitsForShard) {
-        deadlineNanos[partition] = nextDeadlineNanos;
-        isPollRequested[partition] = waitsForShard || maintenanceNanos[partition] == Instants.NEVER;
+    public void clearRequest(int partition) {
+        isPollRequested[partition] = false;
+    }
+
+    public void setDeadline(int partition, long nanos) {
+        deadlineNanos[partition] = nanos;
     }
 
     public long getDeadlineNanos(int partition) {

@@ -204,7 +204,7 @@ public final class WriteForwarder {
         return true;
     }
 
-    private void sendBatch() {
+    public void sendBatch() {
         if (!batch.isEmpty()) {
             context.messenger()
                     .beginMessage(PeerMessageType.FORWARDED_WRITES, batchNodeId, partition)

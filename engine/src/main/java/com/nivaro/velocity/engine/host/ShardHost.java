@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The clocks and links of a {@code Shard}: a node in production, the simulator in tests. */
 public interface ShardHost {
+    /** Lets the host submit the log writes and send the peer buffers in the middle of a poll, before entries are applied. */
+    default void flushReplication() {}
+
     long getMonotonicNanos();
 
     long getWallMillis();

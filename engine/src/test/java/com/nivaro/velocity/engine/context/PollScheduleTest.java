@@ -9,8 +9,8 @@ class PollScheduleTest {
 
     @Test
     void skipsAReplicaUntilItsDeadlineOrItsInput() {
-        schedule.recordPoll(0, 100, false);
-        schedule.recordPoll(1, 200, false);
+        schedule.setDeadline(0, 100);
+        schedule.setDeadline(1, 200);
         assertThat(schedule.isPollDue(0, 99)).isFalse();
         assertThat(schedule.isPollDue(0, 100)).isTrue();
         assertThat(schedule.isPollDue(1, 100)).isFalse();
@@ -19,12 +19,13 @@ class PollScheduleTest {
     }
 
     @Test
-    void keepsARequestForMaintenanceThatArrivesLateInAPoll() {
+    void runsMaintenanceEarlyOnRequest() {
         schedule.setReplicaCount(2);
         assertThat(schedule.tryStartMaintenance(0, 0)).isTrue();
         assertThat(schedule.tryStartMaintenance(0, 1)).isFalse();
+        schedule.clearRequest(0);
+        schedule.setDeadline(0, 100);
         schedule.requestMaintenance(0);
-        schedule.recordPoll(0, 100, false);
         assertThat(schedule.isPollDue(0, 2)).isTrue();
         assertThat(schedule.tryStartMaintenance(0, 2)).isTrue();
     }

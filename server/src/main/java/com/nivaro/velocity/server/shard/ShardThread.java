@@ -67,6 +67,9 @@ public final class ShardThread implements ShardHost {
     private static final long CHECKPOINT_REQUEST_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final int MAX_WRITES_PER_SECOND = 10_000;
+    /** The interval of a busy shard's iterations. A write waits for about 2.5 of them. */
+    private static final long TICK_NANOS = TimeUnit.MICROSECONDS.toNanos(750);
+
 
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -81,6 +84,7 @@ public final class ShardThread implements ShardHost {
     private final SettlingMeter settlingMeter = new SettlingMeter(MonotonicClock.nanoTime());
     private final LoadShedder shedder = new LoadShedder(MonotonicClock.nanoTime());
     private final ShardLog log;
+    private final LoadMeter loadMeter = new LoadMeter(MonotonicClock.nanoTime());
     private final ShardMailbox mailbox;
     private final ClientConnections clients;
     private final Map<PeerShard, Channel> incomingPeerChannels = new HashMap<>();
@@ -272,6 +276,12 @@ public final class ShardThread implements ShardHost {
     }
 
     @Override
+    public void flushReplication() {
+        log.submitBatch();
+        links.flushReplicationLinks(MonotonicClock.nanoTime());
+    }
+
+    @Override
     public ByteWriter getShardBuffer(int targetIndex) {
         return shardBuffers[targetIndex];
     }
@@ -441,6 +451,9 @@ public final class ShardThread implements ShardHost {
             runHousekeeping(shard, nowNanos);
         }
         long deadlineNanos = shard.poll();
+        if (loadMeter.isBusy() && !shard.hasDueWork()) {
+            loop.requestTick(TICK_NANOS);
+        }
         log.submitBatch();
         deadlineNanos = Math.min(deadlineNanos, links.flushLinks(nowNanos, batcher));
         deadlineNanos =
@@ -468,6 +481,10 @@ public final class ShardThread implements ShardHost {
         servingUntilNanos = runningShard.isServing() ? nowNanos + SERVING_VALIDITY_NANOS : nowNanos;
         currentUntilNanos = runningShard.hasCurrentReplica() ? nowNanos + SERVING_VALIDITY_NANOS : nowNanos;
         replicaReports = runningShard.getReplicaReports();
+        loadMeter.recordTotals(
+                runningShard.getRequestCount(),
+                replicaReports.stream().mapToLong(ReplicaReport::appliedBytes).sum(),
+                nowNanos);
         isShardCatchingUp = runningShard.isCatchingUp();
         isNodeCatchingUp = allShards.stream().anyMatch(ShardThread::isCatchingUp);
         if (isShardCatchingUp) {

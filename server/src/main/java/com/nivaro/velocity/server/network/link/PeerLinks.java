@@ -82,6 +82,16 @@ public final class PeerLinks {
                 .anyMatch(nodeId -> nodeId == context.config().nodeId() || isWritable(nodeId));
     }
 
+    /** Sends the buffers of the nodes that share a partition with this one, ahead of {@link #flushLinks}. */
+    public void flushReplicationLinks(long nowNanos) {
+        for (int index = 0; index < links.length; index++) {
+            if (sharesPartition[index] && !links[index].getBuffer().isEmpty()) {
+                loop.recordWrites(1);
+                links[index].flushLink(nowNanos);
+            }
+        }
+    }
+
     /** Sends or drops every buffer, and returns the next deadline. */
     public long flushLinks(long nowNanos) {
         return flushLinks(nowNanos, null);
