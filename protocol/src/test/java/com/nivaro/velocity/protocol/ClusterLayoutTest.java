@@ -50,8 +50,10 @@ class ClusterLayoutTest {
                 for (NodeAddress node : layout.getNodes()) {
                     List<Integer> partitions = layout.getPartitions(node.id(), 0, 1);
                     assertThat(partitions)
-                            .hasSizeBetween(3 * partitionCount / nodeCount, (3 * partitionCount + nodeCount - 1) / nodeCount)
-                            .filteredOn(partition -> layout.getPreferredOwner(partition).equals(node))
+                            .hasSizeBetween(
+                                    3 * partitionCount / nodeCount, (3 * partitionCount + nodeCount - 1) / nodeCount)
+                            .filteredOn(partition ->
+                                    layout.getPreferredOwner(partition).equals(node))
                             .hasSizeBetween(partitionCount / nodeCount, (partitionCount + nodeCount - 1) / nodeCount);
                 }
             }

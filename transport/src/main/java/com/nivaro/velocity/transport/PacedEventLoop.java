@@ -94,7 +94,8 @@ public final class PacedEventLoop extends ClockedEventLoop {
             hasDeferredWrites = false;
             wakeUpNanos = Math.min(wakeUpNanos, Math.min(nextWriteNanos, deferralEndNanos));
         }
-        long pauseNanos = wakeUpNanos > nowNanos ? Math.min(nextWriteNanos, resumeNanos + MAX_PAUSE_NANOS) - nowNanos : 0;
+        long pauseNanos =
+                wakeUpNanos > nowNanos ? Math.min(nextWriteNanos, resumeNanos + MAX_PAUSE_NANOS) - nowNanos : 0;
         if (tickNanos > 0) {
             // The previous sleep may have been left out just before its tick, which this iteration has then served.
             long startNanos = resumeNanos + MIN_PAUSE_NANOS;

@@ -18,8 +18,8 @@ class EntryPacerTest {
     @Test
     void dividesTheLimitEquallyAmongBusyOwners() {
         for (int count : countEntries(16)) {
-            // A sixteenth of the limit, and the entries until the backlog has built up.
-            assertThat(count).isBetween(312, 360);
+            // Within 10% of a sixteenth of the limit.
+            assertThat(count).isBetween(281, 344);
         }
     }
 

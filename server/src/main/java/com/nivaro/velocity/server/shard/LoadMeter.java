@@ -22,7 +22,8 @@ final class LoadMeter {
     /** Takes the shard's totals since its start. */
     void recordTotals(long requestCount, long appliedBytes, long nowNanos) {
         long count = requestCount + appliedBytes / BYTES_PER_EVENT;
-        long rate = (count - previousCount) * TimeUnit.SECONDS.toMicros(1)
+        long rate = (count - previousCount)
+                * TimeUnit.SECONDS.toMicros(1)
                 / Math.max(1, TimeUnit.NANOSECONDS.toMicros(nowNanos - previousNanos));
         isBusy = rate >= (isBusy ? IDLE_RATE : BUSY_RATE);
         previousNanos = nowNanos;

@@ -70,7 +70,6 @@ public final class ShardThread implements ShardHost {
     /** The interval of a busy shard's iterations. A write waits for about 2.5 of them. */
     private static final long TICK_NANOS = TimeUnit.MICROSECONDS.toNanos(750);
 
-
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private record PeerShard(int nodeId, int shardIndex) {}
