@@ -231,6 +231,7 @@ public final class Node implements AutoCloseable {
 
         ResourceMonitor monitor = new ResourceMonitor(config, directory.getStateDirectory(), log);
         ScheduledExecutorService scheduler = startPeriodicTasks(monitor, context);
+        repeatTask(scheduler, () -> storage.updateSpareFiles(monitor.getUnreservedDiskBytes()), FAST_TASK_INTERVAL);
         MetadataThread metadata = new MetadataThread(
                 context, log, new MetadataFile(directory.getMetadataFile()), shards, monitor::getDiskReport);
         monitor.addCounterSource(metadata::addCounters);

@@ -145,6 +145,10 @@ final class ResourceMonitor implements NodeResources {
         shortage = current;
     }
 
+    long getUnreservedDiskBytes() {
+        return freeDiskBytes - requiredDiskBytes;
+    }
+
     /** Maps memory ahead, in proportion to what is in use, so that shard threads take no page faults. */
     void refillPageReserve() {
         NativeMemory.refillReserve(

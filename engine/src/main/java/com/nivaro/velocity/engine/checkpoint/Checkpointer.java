@@ -27,6 +27,9 @@ public final class Checkpointer {
 
     private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** The storage merges the index after this many checkpoints, which the partitions must not all do at once. */
+    private static final int STAGGERED_CHECKPOINT_COUNT = 8;
+
     private record Waiter(long index, Request request) {}
 
     private record FrozenCheckpoint(RecoveryPoint point, CheckpointCut cut) {}
@@ -44,6 +47,7 @@ public final class Checkpointer {
     private long checkpointIndex;
     private long requestedIndex;
     private long thresholdBytes;
+    private int startedCount;
     private long nextCheckpointNanos;
     private long startNanos;
 
@@ -59,7 +63,7 @@ public final class Checkpointer {
         this.state = state;
         this.storage = storage;
         this.checkpointIndex = checkpointIndex;
-        // Partitions fill at the same rate, so a random first checkpoint staggers all later ones.
+        // Partitions fill at the same rate, so a random size of the first checkpoints staggers all later ones.
         scheduleCheckpoint(context.random().nextDouble(0.1, 1), nowNanos);
     }
 
@@ -106,6 +110,7 @@ public final class Checkpointer {
     public void poll(long nowNanos) {
         if (!running && isDue(nowNanos)) {
             running = true;
+            startedCount = Math.min(startedCount + 1, STAGGERED_CHECKPOINT_COUNT);
             startNanos = nowNanos;
             unwritten = new FrozenCheckpoint(raft.getAppliedPoint(), state.beginCheckpoint());
             scheduleCheckpoint(context.random().nextDouble(0.9, 1), nowNanos);
@@ -160,7 +165,9 @@ public final class Checkpointer {
 
     private void scheduleCheckpoint(double fraction, long nowNanos) {
         EngineOptions options = context.config().options();
-        thresholdBytes = (long) (options.checkpointBytes() * fraction);
+        if (startedCount == 0 || startedCount >= STAGGERED_CHECKPOINT_COUNT) {
+            thresholdBytes = (long) (options.checkpointBytes() * fraction);
+        }
         nextCheckpointNanos = nowNanos + (long) (options.checkpointIntervalNanos() * fraction);
     }
 

@@ -31,6 +31,9 @@ public final class CheckpointStorage implements AutoCloseable {
 
     private static final Pattern PARTITION_NAME = Pattern.compile("partition-(\\d{1,4})(\\.damaged(-\\d+)?)?");
 
+    private static final long MAX_SPARE_BYTES = 4L << 30;
+    private static final int SPARE_SPACE_DIVISOR = 4;
+
     private final Path directory;
     private final int partitionCount;
     private final DeferredFileDeleter fileDeleter;
@@ -58,16 +61,19 @@ public final class CheckpointStorage implements AutoCloseable {
         partitionCount = options.partitionCount();
         long writeRate = options.writeBytesPerSecond();
         long transferRate = options.transferBytesPerSecond();
-        fileDeleter = new DeferredFileDeleter(
-                this.directory.resolve("trash"),
-                scheduler.createPacer(writeRate / 2, writeRate),
-                random,
-                deletionExecutor);
+
         var writePacer = scheduler.createPacer(writeRate / 2, writeRate);
         filterPacer = scheduler.createPacer(writeRate / 4, writeRate);
         var mergePacer = scheduler.createPacer(writeRate / 8, writeRate / 2);
+        var history = new HistoryResources(options.history(), writePacer, mergePacer, random);
+        fileDeleter = new DeferredFileDeleter(
+                this.directory.resolve("trash"),
+                history.getSpareFiles(),
+                scheduler.createPacer(writeRate / 2, writeRate),
+                random,
+                deletionExecutor);
         context = new StoreContext(
-                new HistoryResources(options.history(), writePacer, mergePacer, random),
+                history,
                 options,
                 writePacer,
                 scheduler.createPacer(transferRate / 8, transferRate),
@@ -127,6 +133,11 @@ public final class CheckpointStorage implements AutoCloseable {
         return !new QuarantinedStores(partition, getPaths(partition))
                 .listDirectories()
                 .isEmpty();
+    }
+
+    /** Lets obsolete files wait to be overwritten, if the disk has {@code unreservedBytes} for that. Call it periodically. */
+    public void updateSpareFiles(long unreservedBytes) {
+        fileDeleter.limitSpareFiles(Math.clamp(unreservedBytes / SPARE_SPACE_DIVISOR, 0, MAX_SPARE_BYTES));
     }
 
     public IoScheduler getScheduler() {

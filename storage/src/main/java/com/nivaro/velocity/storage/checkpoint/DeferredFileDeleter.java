@@ -3,6 +3,7 @@ package com.nivaro.velocity.storage.checkpoint;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.FileShrinker;
 import com.nivaro.velocity.storage.file.Pacer;
+import com.nivaro.velocity.storage.file.SpareFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -31,6 +32,7 @@ final class DeferredFileDeleter implements AutoCloseable {
     static final int MAX_SLOWDOWN = 8;
 
     private final Path directory;
+    private final SpareFiles spareFiles;
     private final Pacer pacer;
     private final RandomGenerator random;
     private final ExecutorService executor;
@@ -39,9 +41,11 @@ final class DeferredFileDeleter implements AutoCloseable {
     private int slowdown = 1;
 
     /** Starts deleting what an earlier process left in {@code directory}. */
-    DeferredFileDeleter(Path directory, Pacer pacer, RandomGenerator random, ExecutorService executor)
+    DeferredFileDeleter(
+            Path directory, SpareFiles spareFiles, Pacer pacer, RandomGenerator random, ExecutorService executor)
             throws IOException {
         this.directory = Files.createDirectories(directory);
+        this.spareFiles = spareFiles;
         this.pacer = pacer;
         this.random = random;
         this.executor = executor;
@@ -61,16 +65,25 @@ final class DeferredFileDeleter implements AutoCloseable {
     }
 
     /**
-     * Removes {@code path}, if it exists, from its parent at once. Its files are truncated later unless they have another
-     * hard link, so a reader that still has one open can reach an early end of file.
+     * Removes {@code path}, if it exists, from its parent at once. Its files are truncated or overwritten later unless they
+     * have another hard link, so a reader that still has one open can find any content.
      */
     void discardPath(Path path) throws IOException {
         try {
-            Files.move(
-                    path, directory.resolve(Long.toUnsignedString(random.nextLong())), StandardCopyOption.ATOMIC_MOVE);
-            executor.execute(this::deleteContent);
+            Path target = directory.resolve(Long.toUnsignedString(random.nextLong()));
+            if (!spareFiles.tryAddFile(path, target)) {
+                Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
+                executor.execute(this::deleteContent);
+            }
         } catch (IOException absentOrDiskFull) {
             Directories.deleteRecursively(path);
+        }
+    }
+
+    /** Deletes the spare files that are too old, or exceed {@code limitBytes} together. */
+    void limitSpareFiles(long limitBytes) {
+        if (spareFiles.releaseSurplus(limitBytes)) {
+            executor.execute(this::deleteContent);
         }
     }
 
@@ -83,7 +96,9 @@ final class DeferredFileDeleter implements AutoCloseable {
 
     private void deleteContent() {
         try {
-            List<Path> children = Directories.listChildren(directory);
+            List<Path> children = Directories.listChildren(directory).stream()
+                    .filter(child -> !spareFiles.isSpare(child))
+                    .toList();
             // A directory is a whole replica or snapshot, whose space may be needed soon.
             long backlogBytes = 0;
             for (Path child : children) {

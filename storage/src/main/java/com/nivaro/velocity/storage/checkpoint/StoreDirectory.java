@@ -36,7 +36,8 @@ record StoreDirectory(Path path, HistoryStore history) implements AutoCloseable 
     /** Writes the window segment of a checkpoint, and returns a manifest that lacks only its records. */
     Manifest prepareWindows(Manifest previous, RecoveryPoint point, CheckpointCut cut, Pacer pacer) throws IOException {
         long sequence = previous.sequence() + 1;
-        List<WindowSegment> segments = getWindowFiles().writeSegment(previous.windowSegments(), sequence, cut, pacer);
+        List<WindowSegment> segments =
+                getWindowFiles().writeSegment(previous.windowSegments(), sequence, cut, history.getSpareFiles(), pacer);
         return new Manifest(
                 previous.partition(),
                 previous.storeNumber(),

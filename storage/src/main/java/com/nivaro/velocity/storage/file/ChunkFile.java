@@ -25,6 +25,11 @@ public final class ChunkFile {
     public static void writeChunks(Path path, Iterable<byte[]> chunks, Pacer pacer) throws IOException {
         // Truncating in place would also change a hard link that a transfer is reading.
         Files.deleteIfExists(path);
+        overwriteChunks(path, chunks, pacer);
+    }
+
+    /** Like {@link #writeChunks}, for a file that is absent or has no other link. */
+    public static void overwriteChunks(Path path, Iterable<byte[]> chunks, Pacer pacer) throws IOException {
         try (var output = new DirectOutputStream(PrivateFiles.createFileIfAbsent(path), 0, pacer)) {
             var checksum = new CRC32C();
             for (byte[] chunk : chunks) {

@@ -48,7 +48,14 @@ public final class DirectOutputStream extends OutputStream {
     /** Writes the rest of the content, removes all bytes after it, and syncs the file. */
     public void finishFile() throws IOException {
         writeBuffer();
-        channel.truncate(fileOffset).force(true);
+        FileShrinker.truncateFile(channel, fileOffset);
+    }
+
+    /** Like {@link #finishFile} after whole blocks, but leaves the bytes after them if there are at most {@code maxSpareBytes}. */
+    public void finishAppend(long maxSpareBytes) throws IOException {
+        writeBuffer();
+        long size = channel.size();
+        FileShrinker.truncateFile(channel, size - fileOffset <= maxSpareBytes ? size : fileOffset);
     }
 
     @Override

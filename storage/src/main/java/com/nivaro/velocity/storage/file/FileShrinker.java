@@ -12,6 +12,14 @@ public final class FileShrinker {
 
     private FileShrinker() {}
 
+    /** Removes the bytes after {@code byteCount}, and syncs the file. */
+    public static void truncateFile(FileChannel channel, long byteCount) throws IOException {
+        for (long size = channel.size() - STEP_BYTES; size > byteCount; size -= STEP_BYTES) {
+            channel.truncate(size).force(true);
+        }
+        channel.truncate(byteCount).force(true);
+    }
+
     /** Frees at most {@link #STEP_BYTES} of a file, and returns its new size. At 0 it is deleted. */
     public static long shrinkFile(Path path) throws IOException {
         long byteCount = Files.size(path) - STEP_BYTES;

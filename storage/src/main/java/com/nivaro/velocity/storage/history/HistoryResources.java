@@ -1,6 +1,7 @@
 package com.nivaro.velocity.storage.history;
 
 import com.nivaro.velocity.storage.file.Pacer;
+import com.nivaro.velocity.storage.file.SpareFiles;
 import com.nivaro.velocity.storage.history.index.FilterCache;
 import com.nivaro.velocity.storage.history.index.RunBuilder;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.random.RandomGenerator;
 /** What the history stores of one node share. Thread-safe. */
 public final class HistoryResources implements AutoCloseable {
     final FilterCache filterCache = new FilterCache(0);
+    final SpareFiles spareFiles = new SpareFiles();
     final HistoryOptions options;
     final Pacer appendPacer;
     final Pacer mergePacer;
@@ -34,6 +36,10 @@ public final class HistoryResources implements AutoCloseable {
     /** Its budget is 0 until it is set. */
     public FilterCache getFilterCache() {
         return filterCache;
+    }
+
+    public SpareFiles getSpareFiles() {
+        return spareFiles;
     }
 
     public HistoryState createEmptyState(int partitionCount) {

@@ -6,6 +6,7 @@ import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.record.RecordCursor;
 import com.nivaro.velocity.processor.record.RecordGeneration;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
+import com.nivaro.velocity.storage.file.SpareFiles;
 import com.nivaro.velocity.storage.history.HistoryUpdate.Committer;
 import com.nivaro.velocity.storage.history.index.CandidateCursor;
 import com.nivaro.velocity.storage.history.index.FilterQuery;
@@ -76,7 +77,8 @@ public final class HistoryStore implements AutoCloseable {
     public HistoryStore(Path directory, HistoryState state, HistoryResources resources) throws IOException {
         this.resources = resources;
         this.state = state;
-        segments = new SegmentStore(directory, state.segments(), resources.options.segments(), resources.random);
+        segments = new SegmentStore(
+                directory, state.segments(), resources.options.segments(), resources.spareFiles, resources.random);
         compaction = new KeyStateCompaction(this, segments, resources);
         eventCompaction = new EventCompaction(this, segments, resources);
         // Last, because only the index holds resources from the start, and it releases them if it fails.
@@ -84,12 +86,17 @@ public final class HistoryStore implements AutoCloseable {
                 directory,
                 state.index(),
                 resources.filterCache,
+                resources.spareFiles,
                 resources.random,
                 resources.options.mergeStepEntryCount());
     }
 
     public HistoryState getState() {
         return state;
+    }
+
+    public SpareFiles getSpareFiles() {
+        return resources.spareFiles;
     }
 
     /** Returns false only for absent keys. It neither blocks nor reads the disk. */

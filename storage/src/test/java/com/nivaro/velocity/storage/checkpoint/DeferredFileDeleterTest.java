@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.FileShrinker;
 import com.nivaro.velocity.storage.file.Pacer;
+import com.nivaro.velocity.storage.file.SpareFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -16,6 +17,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class DeferredFileDeleterTest {
+    private final SpareFiles spareFiles = new SpareFiles();
+
     private static final long FILE_BYTES = 3 * FileShrinker.STEP_BYTES + 1;
 
     @TempDir
@@ -70,9 +73,37 @@ class DeferredFileDeleterTest {
         assertThat(unrelated).hasSize(FILE_BYTES);
     }
 
+    @Test
+    void keepsASpareFileUntilItIsReusedOrExceedsTheLimit() throws Exception {
+        try (DeferredFileDeleter deleter = createDeleter(new Pacer(Long.MAX_VALUE))) {
+            deleter.limitSpareFiles(2L * FILE_BYTES);
+            Path file = createStoreFile();
+            Object fileKey = Files.getAttribute(file, "fileKey");
+            deleter.discardPath(file);
+            deleter.discardPath(file.getParent());
+            while (Directories.listChildren(directory.resolve("trash")).size() > 1) {
+                Thread.sleep(1);
+            }
+
+            Path reused = directory.resolve("reused");
+            spareFiles.supplyFile(reused, FILE_BYTES);
+            assertThat(reused).hasSize(FILE_BYTES);
+            assertThat(Files.getAttribute(reused, "fileKey")).isEqualTo(fileKey);
+
+            deleter.discardPath(reused);
+            assertThat(directory.resolve("trash")).isNotEmptyDirectory();
+            deleter.limitSpareFiles(FILE_BYTES - 1);
+            waitUntilTrashIsEmpty();
+        }
+    }
+
     private DeferredFileDeleter createDeleter(Pacer pacer) throws IOException {
         return new DeferredFileDeleter(
-                directory.resolve("trash"), pacer, new SplittableRandom(1), DeferredFileDeleter.createExecutor());
+                directory.resolve("trash"),
+                spareFiles,
+                pacer,
+                new SplittableRandom(1),
+                DeferredFileDeleter.createExecutor());
     }
 
     private Path createStoreFile() throws IOException {

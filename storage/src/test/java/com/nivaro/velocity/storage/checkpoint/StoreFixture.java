@@ -123,6 +123,10 @@ final class StoreFixture implements AutoCloseable {
         while (store.tryRunMaintenance()) {}
     }
 
+    CheckpointStorage getStorage() {
+        return storage;
+    }
+
     FilterCache getFilterCache() {
         return storage.getFilterCache();
     }

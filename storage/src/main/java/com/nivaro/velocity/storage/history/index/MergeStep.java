@@ -47,6 +47,11 @@ record MergeStep(Run output, List<Run> inputs, long endFingerprint) {
         return (long) (output.addresses().countEntries() * (1 - (double) getStartFingerprint() / Fingerprinter.END));
     }
 
+    long estimateEntryCount() {
+        return (long) (output.addresses().countEntries()
+                * ((double) (endFingerprint - getStartFingerprint()) / Fingerprinter.END));
+    }
+
     SliceWriter.Target createTarget(Path directory, long salt) {
         long maxFingerprintCount = inputs.stream()
                 .flatMap(run -> run.slices().stream())

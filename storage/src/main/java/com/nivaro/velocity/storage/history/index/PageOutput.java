@@ -2,6 +2,7 @@ package com.nivaro.velocity.storage.history.index;
 
 import com.nivaro.velocity.protocol.codec.LittleEndian;
 import com.nivaro.velocity.storage.file.DirectFiles;
+import com.nivaro.velocity.storage.file.FileShrinker;
 import com.nivaro.velocity.storage.file.Pacer;
 import com.nivaro.velocity.storage.file.PrivateFiles;
 import java.io.Closeable;
@@ -46,10 +47,10 @@ final class PageOutput implements Closeable {
         buffer.clear();
     }
 
-    /** Also syncs what other outputs have flushed to the file. */
+    /** Ends the file after the last page of this output. Also syncs what other outputs have flushed to the file. */
     void syncFile() throws IOException {
         flushPages();
-        channel.force(true);
+        FileShrinker.truncateFile(channel, nextPageIndex * PageFile.PAGE_BYTES);
     }
 
     @Override

@@ -3,6 +3,7 @@ package com.nivaro.velocity.storage.history.index;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.IoErrorKind;
 import com.nivaro.velocity.storage.file.Pacer;
+import com.nivaro.velocity.storage.file.SpareFiles;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.Path;
@@ -29,9 +30,13 @@ public final class RunIndex implements AutoCloseable {
 
     public static final long NO_ADDRESS = -1;
 
+    /** Of a slice's main file, with its filter. */
+    private static final double TYPICAL_ENTRY_BYTES = 8.4;
+
     private final Path directory;
     private final Fingerprinter fingerprinter;
     private final FilterCache filterCache;
+    private final SpareFiles spareFiles;
     private final MergePolicy mergePolicy;
     private final SliceRegistry registry;
     private final WriterReaderPhaser queryPhaser = new WriterReaderPhaser();
@@ -42,11 +47,13 @@ public final class RunIndex implements AutoCloseable {
             Path directory,
             Fingerprinter fingerprinter,
             FilterCache filterCache,
+            SpareFiles spareFiles,
             RandomGenerator random,
             MergePolicy mergePolicy) {
         this.directory = directory;
         this.fingerprinter = fingerprinter;
         this.filterCache = filterCache;
+        this.spareFiles = spareFiles;
         this.mergePolicy = mergePolicy;
         registry = new SliceRegistry(random);
         view = new IndexView(IndexState.createEmpty(fingerprinter), registry);
@@ -60,15 +67,25 @@ public final class RunIndex implements AutoCloseable {
      * @throws DamagedStoreException if a file is missing or too short
      */
     public static RunIndex open(
-            Path directory, IndexState state, FilterCache filterCache, RandomGenerator random, long stepEntryCount)
+            Path directory,
+            IndexState state,
+            FilterCache filterCache,
+            SpareFiles spareFiles,
+            RandomGenerator random,
+            long stepEntryCount)
             throws IOException {
-        return open(directory, state, filterCache, random, new MergePolicy(stepEntryCount));
+        return open(directory, state, filterCache, spareFiles, random, new MergePolicy(stepEntryCount));
     }
 
     static RunIndex open(
-            Path directory, IndexState state, FilterCache filterCache, RandomGenerator random, MergePolicy mergePolicy)
+            Path directory,
+            IndexState state,
+            FilterCache filterCache,
+            SpareFiles spareFiles,
+            RandomGenerator random,
+            MergePolicy mergePolicy)
             throws IOException {
-        var index = new RunIndex(directory, state.fingerprinter(), filterCache, random, mergePolicy);
+        var index = new RunIndex(directory, state.fingerprinter(), filterCache, spareFiles, random, mergePolicy);
         List<OpenSlice> slices = new ArrayList<>();
         try {
             for (Slice slice : state.streamSlices().toList()) {
@@ -104,6 +121,7 @@ public final class RunIndex implements AutoCloseable {
         requireFingerprinter(builder.getFingerprinter());
         long salt = registry.reserveSalt();
         try {
+            supplyFile(salt, builder.getEntryCount());
             Run run = builder.writeRun(directory, salt, pacer);
             return createChange(
                     state -> state.withRuns(
@@ -133,6 +151,7 @@ public final class RunIndex implements AutoCloseable {
             }
             Slice slice;
             try (var writer = new SliceWriter(step.createTarget(directory, salt), new SliceWriter.Buffers(), pacer)) {
+                supplyFile(salt, step.estimateEntryCount());
                 if (!step.copyEntries(directory, writer, isDeleted, pacer, isCancelled)) {
                     return null;
                 }
@@ -218,6 +237,11 @@ public final class RunIndex implements AutoCloseable {
             isClosed = true;
             releaseView(view, Set.of());
         }
+    }
+
+    private void supplyFile(long salt, long entryCount) throws IOException {
+        spareFiles.supplyFile(
+                directory.resolve(Slice.getMainFileName(salt)), (long) (entryCount * TYPICAL_ENTRY_BYTES));
     }
 
     private void releaseView(IndexView previous, Set<SliceFilter> currentFilters) {

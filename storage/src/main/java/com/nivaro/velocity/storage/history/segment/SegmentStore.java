@@ -2,6 +2,7 @@ package com.nivaro.velocity.storage.history.segment;
 
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Pacer;
+import com.nivaro.velocity.storage.file.SpareFiles;
 import com.nivaro.velocity.storage.history.segment.block.BlockFile;
 import com.nivaro.velocity.storage.history.segment.block.BlockReader;
 import com.nivaro.velocity.storage.history.segment.dictionary.DictionaryState;
@@ -39,7 +40,17 @@ public final class SegmentStore implements Closeable {
 
     /** Does no I/O. {@code saltSource} must be unpredictable, because it also keys the hash of the dictionaries. */
     public SegmentStore(Path directory, SegmentState state, SegmentOptions options, RandomGenerator saltSource) {
-        context = StoreContext.create(directory, options, saltSource);
+        this(directory, state, options, new SpareFiles(), saltSource);
+    }
+
+    /** New segments overwrite {@code spareFiles}. */
+    public SegmentStore(
+            Path directory,
+            SegmentState state,
+            SegmentOptions options,
+            SpareFiles spareFiles,
+            RandomGenerator saltSource) {
+        context = StoreContext.create(directory, options, spareFiles, saltSource);
         prepared = state;
         published = state;
     }

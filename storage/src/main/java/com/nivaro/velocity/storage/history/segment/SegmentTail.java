@@ -1,4 +1,5 @@
 package com.nivaro.velocity.storage.history.segment;
+import com.nivaro.velocity.storage.file.SpareFiles;
 
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.Hashes;
@@ -57,7 +58,7 @@ public final class SegmentTail implements Closeable {
     /** Reads a few blocks of each series of {@code state}, whose files {@code directory} has. */
     public SegmentTail(Path directory, SegmentState state, TailStart start) throws IOException {
         // A reader draws no salt.
-        context = StoreContext.create(directory, SegmentOptions.DEFAULT, () -> 0);
+        context = StoreContext.create(directory, SegmentOptions.DEFAULT, new SpareFiles(), () -> 0);
         this.state = state;
         this.start = start;
         Map<SegmentSeries, List<Segment>> segmentsBySeries = state.segments().stream()

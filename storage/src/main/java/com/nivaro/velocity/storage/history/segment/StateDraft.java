@@ -166,8 +166,11 @@ final class StateDraft implements Closeable {
             evictDictionaries();
             context.dictionaries().evictExpiringTexts();
         }
-        for (long id : List.copyOf(writersBySegment.keySet())) {
-            finishSegment(Objects.requireNonNull(segments.get(id)), false);
+        for (Segment segment : List.copyOf(segments.values())) {
+            // One without new rows can have the rest of a spare file.
+            if (!segment.isSealed()) {
+                finishSegment(segment, false);
+            }
         }
         for (DictionaryState state : List.copyOf(dictionaries.values())) {
             Dictionary resident = context.dictionaries().findDictionary(state.getId());
@@ -203,8 +206,8 @@ final class StateDraft implements Closeable {
     private Segment addSegment(SegmentKind kind, int streamId, long logTime) throws IOException {
         long dictionaryId = Segment.NO_DICTIONARY;
         int firstBlockNumber = 0;
+        Segment last = findLastSegment(kind, streamId);
         if (kind == SegmentKind.EVENTS) {
-            Segment last = findLastSegment(kind, streamId);
             if (last != null
                     && !last.isRewritten()
                     && getDictionary(last.dictionaryId()).canContinue()
@@ -218,6 +221,12 @@ final class StateDraft implements Closeable {
         long offset = kind == SegmentKind.EVENTS ? getEndOffset(streamId) : 0;
         BlockFile file = BlockFile.createEmpty(
                 Segment.FILE_PREFIX, nextFileId++, context.saltSource().nextLong());
+        if (last != null) {
+            context.spareFiles()
+                    .supplyFile(
+                            context.directory().resolve(file.getName()),
+                            last.file().getCommittedBytes());
+        }
         Segment segment = new Segment(
                 file, kind, streamId, false, 0, 0, logTime, logTime, offset, offset, dictionaryId, firstBlockNumber);
         putSegment(segment);

@@ -2,6 +2,7 @@ package com.nivaro.velocity.storage.history.segment;
 
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.storage.file.Pacer;
+import com.nivaro.velocity.storage.file.SpareFiles;
 import com.nivaro.velocity.storage.history.segment.block.BlockReader;
 import com.nivaro.velocity.storage.history.segment.dictionary.DictionaryFiles;
 import com.nivaro.velocity.storage.history.segment.dictionary.DictionaryState;
@@ -15,6 +16,7 @@ import java.util.random.RandomGenerator;
 record StoreContext(
         Path directory,
         SegmentOptions options,
+        SpareFiles spareFiles,
         RandomGenerator saltSource,
         BlockReader blocks,
         DictionaryFiles dictionaryFiles,
@@ -26,12 +28,14 @@ record StoreContext(
         throw new MalformedDataException("a row has ordinal=%s, but its segment has no dictionary".formatted(ordinal));
     };
 
-    static StoreContext create(Path directory, SegmentOptions options, RandomGenerator saltSource) {
+    static StoreContext create(
+            Path directory, SegmentOptions options, SpareFiles spareFiles, RandomGenerator saltSource) {
         var blocks = new BlockReader(directory, options.maxOpenFiles());
         var files = new DictionaryFiles(directory, blocks);
         return new StoreContext(
                 directory,
                 options,
+                spareFiles,
                 saltSource,
                 blocks,
                 files,

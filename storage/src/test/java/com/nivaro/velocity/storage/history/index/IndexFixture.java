@@ -7,6 +7,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.Pacer;
+import com.nivaro.velocity.storage.file.SpareFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An index with the commit protocol of a store: each state goes through its encoding, and unused files are deleted. */
 final class IndexFixture implements AutoCloseable {
+    private final SpareFiles spareFiles = new SpareFiles();
     static final Pacer UNLIMITED = new Pacer(Long.MAX_VALUE);
 
     final Path directory;
@@ -41,7 +43,7 @@ final class IndexFixture implements AutoCloseable {
         this.policy = policy;
         random = new Random(seed);
         fingerprinter = Fingerprinter.createRandom(random, 15);
-        index = RunIndex.open(directory, IndexState.createEmpty(fingerprinter), cache, random, policy);
+        index = RunIndex.open(directory, IndexState.createEmpty(fingerprinter), cache, spareFiles, random, policy);
         builder.reset(fingerprinter);
     }
 
@@ -127,7 +129,7 @@ final class IndexFixture implements AutoCloseable {
 
     void reopenIndex() throws IOException {
         index.close();
-        index = RunIndex.open(directory, index.getState(), cache, random, policy);
+        index = RunIndex.open(directory, index.getState(), cache, spareFiles, random, policy);
     }
 
     void loadFilters() throws IOException {

@@ -10,6 +10,7 @@ import com.nivaro.velocity.storage.file.Pacer;
 import com.nivaro.velocity.storage.file.PrivateFiles;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class BlockWriter implements Closeable {
     /** A block grows by a page if more than its size divided by this would otherwise stay unused. */
     private static final int MAX_UNUSED_DIVISOR = 8;
+
+    /** The rest of a spare file may have expired events, so it stays only while this many appends would overwrite it. */
+    private static final int MAX_SPARE_APPEND_COUNT = 16;
 
     private final Path path;
     private final BlockFile file;
@@ -76,15 +80,19 @@ public final class BlockWriter implements Closeable {
         openBlock(itemSortKey).writeBytes(array, offset, length);
     }
 
-    /** Syncs the file and, if the file is new, its directory. A sealed file has no incomplete block. */
+    /** Syncs the file and, if the file is new, its directory. A sealed file has no incomplete block, and nothing after its pages. */
     public BlockFile finishFile(boolean shouldSeal) throws IOException {
         if (shouldSeal || content.getSize() > Page.CONTENT_BYTES) {
             writeBlock();
         }
+        if (output == null && pageCount > 0 && hasUncommittedBytes()) {
+            output = new DirectOutputStream(path, file.getCommittedBytes(), pacer);
+        }
         if (output != null) {
             try (DirectOutputStream finished = output) {
                 output = null;
-                finished.finishFile();
+                long appendedBytes = (long) (pageCount - file.pageCount()) * Page.BYTES;
+                finished.finishAppend(shouldSeal ? 0 : MAX_SPARE_APPEND_COUNT * appendedBytes);
                 if (file.pageCount() == 0) {
                     Directories.syncPath(path.resolveSibling("."));
                 }
@@ -109,6 +117,15 @@ public final class BlockWriter implements Closeable {
         output = null;
         if (abandoned != null) {
             abandoned.close();
+        }
+    }
+
+    /** A file that cannot be examined is damage that only a read reports. */
+    private boolean hasUncommittedBytes() {
+        try {
+            return Files.size(path) > file.getCommittedBytes();
+        } catch (IOException _) {
+            return false;
         }
     }
 
