@@ -4,6 +4,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.LittleEndian;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.codec.VarWords;
 
 /**
  * The bytes that similar rows share. A row is an optional type byte, a {@code var} length and a body. The body is a
@@ -28,7 +29,6 @@ final class RowTemplate {
     private static final int MAX_BODY_BYTES = 4096;
 
     private static final int MAX_PREFIX_BYTES = 3;
-    private static final long CONTINUATION_BITS = 0x8080_8080_8080_8080L;
 
     private final long[] constants = new long[MAX_STEP_COUNT];
     private final int[] constantLengths = new int[MAX_STEP_COUNT];
@@ -148,7 +148,7 @@ final class RowTemplate {
         LittleEndian.putLong(target, targetOffset, word);
         int length = valueLengths[step];
         if (length == VAR_LENGTH) {
-            length = (Long.numberOfTrailingZeros(~word & CONTINUATION_BITS) >>> 3) + 1;
+            length = (Long.numberOfTrailingZeros(~word & VarWords.CONTINUATION_BITS) >>> 3) + 1;
             return length > Math.min(Long.BYTES, end - start) ? 0 : length;
         }
         if (length > end - start) {

@@ -26,6 +26,7 @@ public final class RunBuilder implements AutoCloseable {
     /** Has {@code capacity} entries in the order of addition, then as many in the order of their buckets. */
     private MemorySegment memory = MemorySegment.NULL;
 
+    private @Nullable OpenExtent lastExtent;
     private int capacity;
     private int entryCount;
     private int[] binOffsets = {};
@@ -43,6 +44,7 @@ public final class RunBuilder implements AutoCloseable {
         fingerprinter = newFingerprinter;
         entryCount = 0;
         extents.clear();
+        lastExtent = null;
         idRanges = new IdRanges.Builder();
     }
 
@@ -85,8 +87,11 @@ public final class RunBuilder implements AutoCloseable {
             growMemory();
         }
         putEntry(entryCount++, fingerprint, address);
-        OpenExtent extent =
-                extents.computeIfAbsent(address >>> AddressTable.SEGMENT_SHIFT, (long _) -> new OpenExtent());
+        OpenExtent extent = lastExtent;
+        if (extent == null || (address ^ extent.firstAddress) >>> AddressTable.SEGMENT_SHIFT != 0) {
+            extent = extents.computeIfAbsent(address >>> AddressTable.SEGMENT_SHIFT, (long _) -> new OpenExtent());
+            lastExtent = extent;
+        }
         extent.firstAddress = Math.min(extent.firstAddress, address);
         extent.lastAddress = Math.max(extent.lastAddress, address);
         extent.entryCount++;

@@ -4,6 +4,7 @@ import com.nivaro.velocity.storage.history.segment.block.BlockWriter;
 import com.nivaro.velocity.storage.history.segment.column.RowBuffer;
 import com.nivaro.velocity.storage.history.segment.column.ValueList;
 import com.nivaro.velocity.storage.history.segment.dictionary.Dictionary;
+import com.nivaro.velocity.storage.history.segment.row.PlainEventRows;
 import com.nivaro.velocity.storage.history.segment.row.RowBatch;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +17,24 @@ final class PendingRows {
     private final ValueList fingerprints = buffer.addList();
     private final ValueList feedFingerprints = buffer.addList();
     private final boolean hasFirstVersions;
+    private @Nullable PlainEventRows plainRows;
 
     PendingRows(boolean hasFirstVersions) {
         this.hasFirstVersions = hasFirstVersions;
+    }
+
+    /** Returns the rows that {@link #batch} lacks until {@link #flushPlainRows}. */
+    PlainEventRows getPlainRows() {
+        if (plainRows == null) {
+            plainRows = new PlainEventRows(batch, fingerprints);
+        }
+        return plainRows;
+    }
+
+    void flushPlainRows() {
+        if (plainRows != null) {
+            plainRows.flushRows();
+        }
     }
 
     /** Completes the row that has just been added to {@link #batch}. */

@@ -114,6 +114,9 @@ public final class SegmentAppender implements Closeable {
 
     /** Returns -1, which has an unknown kind, if the key has no valid header. */
     private int readKeyHeader(byte[] key, int keyOffset, int keyLength) {
+        if (keyLength > 0 && key[keyOffset] >= 0) {
+            return key[keyOffset];
+        }
         try {
             return reader.wrap(key, keyOffset, keyLength).readVarInt();
         } catch (MalformedDataException _) {
@@ -122,6 +125,9 @@ public final class SegmentAppender implements Closeable {
     }
 
     private SegmentWriter getWriter(SegmentKind kind, int streamId) {
+        if (lastWriter != null && lastWriter.hasClass(kind, streamId)) {
+            return lastWriter;
+        }
         for (int index = 0; index < writers.size(); index++) {
             if (writers.get(index).hasClass(kind, streamId)) {
                 return writers.get(index);

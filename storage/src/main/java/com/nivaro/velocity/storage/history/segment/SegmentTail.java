@@ -1,11 +1,11 @@
 package com.nivaro.velocity.storage.history.segment;
-import com.nivaro.velocity.storage.file.SpareFiles;
 
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.Hashes;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.storage.file.DirectFiles;
 import com.nivaro.velocity.storage.file.Pacer;
+import com.nivaro.velocity.storage.file.SpareFiles;
 import com.nivaro.velocity.storage.history.segment.block.Block;
 import com.nivaro.velocity.storage.history.segment.block.BlockSearch;
 import com.nivaro.velocity.storage.history.segment.column.RowBuffer;

@@ -3,6 +3,7 @@ package com.nivaro.velocity.storage.history.segment;
 import com.nivaro.velocity.protocol.codec.LittleEndian;
 import com.nivaro.velocity.storage.history.segment.block.BlockWriter;
 import com.nivaro.velocity.storage.history.segment.dictionary.Dictionary;
+import com.nivaro.velocity.storage.history.segment.row.PlainEventRows;
 import com.nivaro.velocity.storage.history.segment.row.RecordLayout;
 import com.nivaro.velocity.storage.history.segment.row.RecordParser;
 import java.io.IOException;
@@ -34,6 +35,7 @@ final class SegmentWriter {
     private PendingRows lastRows = otherRows;
     private long endOffset;
     private long highestTime;
+    private boolean isLastRowPlain;
 
     SegmentWriter(SegmentKind kind, int streamId, StateDraft draft, IndexEntrySink sink, long logTime, long logIndex) {
         this.kind = kind;
@@ -50,6 +52,7 @@ final class SegmentWriter {
         return kind == otherKind && streamId == otherStreamId;
     }
 
+    @SuppressWarnings("ArrayEquals") // It tests whether both are in one array.
     void addRecord(
             long fingerprint,
             boolean mayBeFirstVersion,
@@ -60,6 +63,13 @@ final class SegmentWriter {
             int valueOffset,
             int valueLength)
             throws IOException {
+        isLastRowPlain = mayBeFirstVersion
+                && key.equals(value)
+                && keyOffset + keyLength == valueOffset
+                && tryAddPlainEvent(fingerprint, key, keyOffset, keyLength, valueLength);
+        if (isLastRowPlain) {
+            return;
+        }
         boolean hasHeader = kind == SegmentKind.EVENTS || kind == SegmentKind.ANSWERS;
         long offset = hasHeader ? parser.readHeader(value, valueOffset, valueLength) : RecordParser.NO_OFFSET;
         boolean isFirstVersion = mayBeFirstVersion && kind == SegmentKind.EVENTS && offset >= endOffset;
@@ -72,6 +82,7 @@ final class SegmentWriter {
         }
         boolean isOutcome = keyLength > 0 && (key[keyOffset] & RecordLayout.KIND_MASK) == RecordLayout.KIND_OUTCOME;
         lastRows = isFirstVersion || isOutcome ? leadingRows : otherRows;
+        lastRows.flushPlainRows();
         if (!parser.tryAddRow(lastRows.batch, key, keyOffset, keyLength, value, valueOffset, valueLength)) {
             lastRows = isFirstVersion ? otherRows : lastRows;
             parser.addRawRow(lastRows.batch, key, keyOffset, keyLength, value, valueOffset, valueLength);
@@ -91,6 +102,22 @@ final class SegmentWriter {
         }
     }
 
+    private boolean tryAddPlainEvent(long fingerprint, byte[] array, int offset, int keyLength, int valueLength) {
+        if (kind != SegmentKind.EVENTS
+                || lastRows.isFull()
+                || laterVersionFilter.get((int) fingerprint & FILTER_MASK)) {
+            return false;
+        }
+        PlainEventRows rows = leadingRows.getPlainRows();
+        if (!rows.tryAddRow(fingerprint, array, offset, keyLength, valueLength, endOffset)) {
+            return false;
+        }
+        lastRows = leadingRows;
+        endOffset = rows.getLastOffset() + 1;
+        highestTime = Math.max(highestTime, rows.getLastTime());
+        return true;
+    }
+
     /** Adds a feed record to the row of the last record, if that row determines its value. */
     boolean tryAddFeedRecord(
             long fingerprint,
@@ -100,8 +127,8 @@ final class SegmentWriter {
             byte[] value,
             int valueOffset,
             int valueLength) {
-        boolean isAdded =
-                parser.tryAddFeedRecord(lastRows.batch, key, keyOffset, keyLength, value, valueOffset, valueLength);
+        boolean isAdded = !isLastRowPlain
+                && parser.tryAddFeedRecord(lastRows.batch, key, keyOffset, keyLength, value, valueOffset, valueLength);
         if (isAdded) {
             lastRows.addFeedFingerprint(fingerprint);
         }
@@ -109,6 +136,7 @@ final class SegmentWriter {
     }
 
     void writeRows() throws IOException {
+        leadingRows.flushPlainRows();
         int recordCount = leadingRows.getRecordCount() + otherRows.getRecordCount();
         if (recordCount == 0) {
             return;

@@ -3,6 +3,7 @@ package com.nivaro.velocity.storage.history.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,6 +52,26 @@ class SegmentPropertyTest {
                     .isEqualTo(appended.size());
             assertScansAndLists(fixture, source.firstVersions, random);
             SegmentStore.verifyFiles(directory, fixture.store.getState(), _ -> true, SegmentFixture.PACER);
+        }
+    }
+
+    /** Only a record whose value follows its key in one array can take the parser of plain events. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    void writesTheSameFilesWithBothParsers(long seed) throws IOException {
+        List<TestRecord> records = new RandomRecords(seed).createRecords(5000);
+        try (var joined =
+                        new SegmentFixture(Files.createDirectory(directory.resolve("joined")), SegmentOptions.DEFAULT);
+                var separate = new SegmentFixture(
+                        Files.createDirectory(directory.resolve("separate")), SegmentOptions.DEFAULT);
+                var appender = separate.store.beginAppend(
+                        1000, SegmentFixture.createSink((_, _) -> {}), SegmentFixture.PACER)) {
+            joined.appendRecords(records);
+            for (TestRecord record : records) {
+                appender.addRecord(record.key(), 0, record.key().length, record.value(), 0, record.value().length);
+            }
+
+            assertThat(appender.prepare()).isEqualTo(joined.store.getState());
         }
     }
 

@@ -24,6 +24,26 @@ public class ValueList {
         count = index + 1;
     }
 
+    /** Adds unspecified values for {@code rowCount} rows from {@code firstRow}, and returns the index of the first. */
+    public final int reserveValues(int firstRow, int rowCount) {
+        int firstIndex = count;
+        count += rowCount;
+        if (count > values.length) {
+            values = Arrays.copyOf(values, Math.max(count, 4 * values.length));
+        }
+        if (firstRow != firstIndex) {
+            for (int index = 0; index < rowCount; index++) {
+                prepareIndex(firstIndex + index, firstRow + index);
+            }
+        }
+        return firstIndex;
+    }
+
+    /** Returns whether each value's row equals its index. */
+    public final boolean isDense() {
+        return firstGapIndex == NO_GAP;
+    }
+
     public final int getCount() {
         return count;
     }

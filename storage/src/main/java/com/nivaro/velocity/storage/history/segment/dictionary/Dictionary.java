@@ -134,12 +134,11 @@ public final class Dictionary {
         table.prefetchEntries(hashes, handles, start, end);
         int foundCount = 0;
         for (int index = start; index < end; index++) {
-            handles[index] = table.findEntry(
-                    hashes[index],
-                    data,
-                    RowBuffer.getOffset(references[index]),
-                    RowBuffer.getLength(references[index]),
-                    shouldAdd);
+            int offset = RowBuffer.getOffset(references[index]);
+            int length = RowBuffer.getLength(references[index]);
+            if (handles[index] == 0 || !arena.hasText(handles[index], data, offset, length)) {
+                handles[index] = table.findEntry(hashes[index], data, offset, length, shouldAdd);
+            }
             ordinals[index] = arena.getOrdinal(handles[index]);
             foundCount += Integer.signum(handles[index]);
         }

@@ -48,7 +48,7 @@ final class EntryTable {
         }
     }
 
-    /** Loads the slots and the probable entries of a range of {@code hashes}, and overwrites that range of {@code handles}. */
+    /** Loads the slots and the probable entries of a range of {@code hashes}, and stores their handles or 0 in that range of {@code handles}. */
     void prefetchEntries(long[] hashes, int[] handles, int start, int end) {
         prefetchSlots(hashes, start, end);
         for (int index = start; index < end; index++) {

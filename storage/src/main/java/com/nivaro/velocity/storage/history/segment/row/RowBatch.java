@@ -20,6 +20,13 @@ public final class RowBatch {
     private static final class Section {
         private @Nullable ValueList[] numbers = {};
         private @Nullable TextEncoder[] texts = {};
+
+        void ensureCapacity(int header) {
+            if (header >= numbers.length) {
+                numbers = Arrays.copyOf(numbers, 2 * header + 1);
+                texts = Arrays.copyOf(texts, 2 * header + 1);
+            }
+        }
     }
 
     final RowBuffer buffer = new RowBuffer();
@@ -93,16 +100,22 @@ public final class RowBatch {
                 throw new MalformedDataException("field header=%s is out of order or range".formatted(header));
             }
             previousHeader = header;
-            if (header >= section.numbers.length) {
-                section.numbers = Arrays.copyOf(section.numbers, 2 * header + 1);
-                section.texts = Arrays.copyOf(section.texts, 2 * header + 1);
-            }
+            section.ensureCapacity(header);
             if ((header & 1) == 0) {
                 getNumberField(section, sectionId, header).addValue(buffer.getRowCount(), reader.readSignedVarLong());
             } else {
                 addText(getTextField(section, sectionId, header), reader);
             }
         }
+    }
+
+    /** Returns the numbers of an event's field, or the references to its texts. */
+    ValueList getEventField(int header) {
+        Section section = sections[ColumnIds.FIELDS >>> ColumnIds.SECTION_BITS];
+        section.ensureCapacity(header);
+        return (header & 1) == 0
+                ? getNumberField(section, ColumnIds.FIELDS, header)
+                : getTextField(section, ColumnIds.FIELDS, header).getTexts();
     }
 
     /** Consumes a {@code text} of the buffer's data. */

@@ -21,6 +21,7 @@ final class TextEncoder {
         VALUE
     }
 
+    private static final int NO_HEADER = -1;
     private static final int MAX_SHORT_TEXT_BYTES = 3;
     private static final int MAX_SHORT_DIGIT_COUNT = 8;
 
@@ -49,6 +50,10 @@ final class TextEncoder {
         texts.addValue(buffer.getRowCount(), RowBuffer.toReference(offset, length));
     }
 
+    ValueList getTexts() {
+        return texts;
+    }
+
     /** Returns the entry of the primary key with {@code index}, after {@link #encodeTexts}. */
     int getHandle(int index) {
         return handles[index];
@@ -66,13 +71,28 @@ final class TextEncoder {
             ordinals = new int[capacity];
             digitCounts = new byte[capacity];
         }
-        findNumberSuffixes(data);
+        int commonHeader = findCommonHeader(data);
+        if (commonHeader == NO_HEADER || (commonHeader & TextHeader.KIND_MASK) == TextHeader.KIND_UTF8) {
+            findNumberSuffixes(data);
+        }
         if (dictionary != null && usage == Usage.PRIMARY_KEY) {
-            encodeKeys(data, dictionary);
+            dictionary.addKeys(data, texts.getValues(), count, handles, ordinals);
+            encodeOrdinals(data);
             return;
         }
         if (dictionary != null && usage == Usage.VALUE) {
-            encodeValues(data, dictionary);
+            if (commonHeader != NO_HEADER
+                    && (commonHeader & TextHeader.KIND_MASK) != TextHeader.KIND_UTF8
+                    && isCandidate(data, 0)) {
+                dictionary.addValues(id, data, texts.getValues(), count, handles, ordinals);
+                encodeOrdinals(data);
+            } else {
+                encodeValues(data, dictionary);
+            }
+            return;
+        }
+        if (commonHeader == TextHeader.UUID_HEADER && texts.isDense()) {
+            encodeUuids(data);
             return;
         }
         for (int index = 0; index < count; index++) {
@@ -80,11 +100,55 @@ final class TextEncoder {
         }
     }
 
-    private void encodeKeys(byte[] data, Dictionary dictionary) {
-        dictionary.addKeys(data, texts.getValues(), texts.getCount(), handles, ordinals);
-        for (int index = 0; index < texts.getCount(); index++) {
-            encodeText(data, index, ordinals[index]);
+    /** Returns the header of all texts if they have the same one of one byte, which lets a loop skip its choices. */
+    private int findCommonHeader(byte[] data) {
+        long[] values = texts.getValues();
+        int header = data[RowBuffer.getOffset(values[0])];
+        int differences = 0;
+        for (int index = texts.getCount() - 1; index > 0; index--) {
+            differences |= header ^ data[RowBuffer.getOffset(values[index])];
         }
+        return differences == 0 && header >= 0 ? header : NO_HEADER;
+    }
+
+    /** Stores each text as its element of {@link #ordinals}, if it has one. */
+    private void encodeOrdinals(byte[] data) {
+        int count = texts.getCount();
+        int signBits = 0;
+        for (int index = 0; index < count; index++) {
+            signBits |= ordinals[index];
+        }
+        if (signBits < 0 || !texts.isDense()) {
+            for (int index = 0; index < count; index++) {
+                encodeText(data, index, ordinals[index]);
+            }
+            return;
+        }
+        long[] values = reservePart(TextPart.ORDINAL);
+        for (int index = 0; index < count; index++) {
+            values[index] = ordinals[index];
+        }
+    }
+
+    private void encodeUuids(byte[] data) {
+        long[] values = texts.getValues();
+        long[] highs = reservePart(TextPart.UUID_HIGH);
+        long[] middles = reservePart(TextPart.UUID_MIDDLE);
+        long[] lows = reservePart(TextPart.UUID_LOW);
+        for (int index = 0, count = texts.getCount(); index < count; index++) {
+            int offset = RowBuffer.getOffset(values[index]);
+            long high = Long.reverseBytes(LittleEndian.getLong(data, offset + 1));
+            highs[index] = high >>> Short.SIZE;
+            middles[index] = high & 0xFFFF;
+            lows[index] = Long.reverseBytes(LittleEndian.getLong(data, offset + 1 + Long.BYTES));
+        }
+    }
+
+    /** Returns the values of an empty column, which gets one for each of the dense texts. */
+    private long[] reservePart(int part) {
+        ValueList column = getPart(part);
+        column.reserveValues(0, texts.getCount());
+        return column.getValues();
     }
 
     private void encodeValues(byte[] data, Dictionary dictionary) {
@@ -117,9 +181,11 @@ final class TextEncoder {
     private boolean isCandidate(byte[] data, int index) {
         int length = RowBuffer.getLength(texts.getValue(index));
         int header = data[RowBuffer.getOffset(texts.getValue(index))] & 0xFF;
-        int digitCount = (header & TextHeader.KIND_MASK) == TextHeader.KIND_DIGITS
-                ? header >>> TextHeader.KIND_BITS
-                : digitCounts[index];
+        int digitCount = switch (header & TextHeader.KIND_MASK) {
+            case TextHeader.KIND_DIGITS -> header >>> TextHeader.KIND_BITS;
+            case TextHeader.KIND_UTF8 -> digitCounts[index];
+            default -> 0;
+        };
         return length > MAX_SHORT_TEXT_BYTES
                 && length <= Dictionary.MAX_TEXT_BYTES
                 && (digitCount == 0 || digitCount > MAX_SHORT_DIGIT_COUNT);
