@@ -402,6 +402,16 @@ public final class PartitionState implements AutoCloseable {
         return components.windows().sweep(getLogTime());
     }
 
+    /** Makes {@link #sweep} complete a snapshot of the windows without waiting for inputs, which shortens the next start. */
+    public void requestWindowSnapshot() {
+        components.windows().getSnapshots().requestPass(getLogTime());
+    }
+
+    /** Returns whether {@link #requestWindowSnapshot} needs further sweeps, and checkpoints between them. */
+    public boolean isWindowSnapshotRunning() {
+        return components.windows().getSnapshots().isRequestedPassRunning();
+    }
+
     /** Announces the time at which reads are answered, so that {@link #sweep} prepares them. It changes no answer. */
     public void setReadTime(long time) {
         components.windows().setReadTime(time);

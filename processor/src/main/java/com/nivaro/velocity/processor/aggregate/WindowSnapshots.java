@@ -58,16 +58,18 @@ public final class WindowSnapshots {
         this.hasRecordFormats = hasRecordFormats;
     }
 
-    /** Starts a pass that does not wait for new inputs, unless one is running, which then does not wait either. */
+    /** Replaces the running pass with one that does not wait for new inputs. */
     public void requestPass(long logTime) {
+        pendingKeys.clear();
+        hasCheckedRetention = true;
         isOverdue = hasTables;
-        if (hasTables && pendingKeys.isEmpty()) {
+        if (hasTables) {
             startPass(logTime);
         }
     }
 
-    public boolean isPassRunning() {
-        return !pendingKeys.isEmpty();
+    public boolean isRequestedPassRunning() {
+        return isOverdue;
     }
 
     /** Writes nothing unless a pass of feature level 3 is complete. */
@@ -135,8 +137,9 @@ public final class WindowSnapshots {
     boolean writeSlice(long logTime) {
         if (hasTables && !hasCheckedRetention) {
             hasCheckedRetention = true;
-            if (inputLog.getRetainedBytes() > OVERDUE_FACTOR * computeAllocatedBytes()) {
-                requestPass(logTime);
+            isOverdue = inputLog.getRetainedBytes() > OVERDUE_FACTOR * computeAllocatedBytes();
+            if (isOverdue && pendingKeys.isEmpty()) {
+                startPass(logTime);
             }
         }
         long endBytes = inputLog.getTotalBytes() + MAX_BYTES_PER_SLICE;
