@@ -248,8 +248,8 @@ public final class RecordStore implements KeyRecords {
         return 0;
     }
 
-    /** Frees what has expired of a record, and moves it if that lets the memory shrink. Returns whether it did either. */
-    boolean sweepRecord(int hash, int id, long logTime) {
+    /** Frees what has expired of a record, and moves it if that lets the memory shrink. Returns the fraction of its block that it freed. */
+    double sweepRecord(int hash, int id, long logTime) {
         record.openId(hash, id);
         int previousLength = record.getLength();
         expireSections(logTime);
@@ -257,9 +257,9 @@ public final class RecordStore implements KeyRecords {
         if (isExcess) {
             record.requestMove();
         }
-        boolean isChanged = isExcess || record.getLength() != previousLength;
+        boolean isBlockFreed = isExcess || record.getLength() == record.getContentOffset();
         record.storeChanges();
-        return isChanged;
+        return isBlockFreed ? 1 : 1 - (double) record.getLength() / previousLength;
     }
 
     /** Frees what has expired of the open record. */

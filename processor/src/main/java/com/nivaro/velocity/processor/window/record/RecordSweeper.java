@@ -12,11 +12,11 @@ final class RecordSweeper {
 
     private static final long MIN_PASS_MILLIS = 1000;
 
-    /** The pace of a pass that changes no record. */
-    private static final double IDLE_VISITS_PER_MILLISECOND = 0.25;
+    /** The duration of a pass that frees nothing. It also visits one slice per {@link #passMillis}, to notice when that changes. */
+    private static final double IDLE_PASS_MILLIS = 86_400_000;
 
-    /** A pass keeps its pace while it changes one of this many records. */
-    private static final int VISITS_PER_CHANGE = 8;
+    /** A pass keeps its pace while it frees one of this many bytes. */
+    private static final int VISITED_BYTES_PER_FREED_BYTE = 8;
 
     private static final int MAX_VISITS_PER_SLICE = 4 * RecordCursor.PREFETCHED_TAG_COUNT;
 
@@ -53,7 +53,9 @@ final class RecordSweeper {
         if (logTime > sweepLogTime) {
             double elapsedMillis = (double) (logTime - sweepLogTime);
             dueVisitCount = Math.min(keyCount, dueVisitCount + keyCount * elapsedMillis / (double) passMillis);
-            allowedVisitCount = Math.min(keyCount, allowedVisitCount + elapsedMillis * IDLE_VISITS_PER_MILLISECOND);
+            double idleVisitsPerMillisecond =
+                    keyCount / IDLE_PASS_MILLIS + RecordCursor.PREFETCHED_TAG_COUNT / (double) passMillis;
+            allowedVisitCount = Math.min(keyCount, allowedVisitCount + elapsedMillis * idleVisitsPerMillisecond);
         }
         sweepLogTime = logTime;
         if (table.blocks.flushSlice()) {
@@ -83,6 +85,6 @@ final class RecordSweeper {
 
     private void visitRecord(int hash, int id) {
         dueVisitCount--;
-        allowedVisitCount += store.sweepRecord(hash, id, sweepLogTime) ? VISITS_PER_CHANGE : -1;
+        allowedVisitCount += VISITED_BYTES_PER_FREED_BYTE * store.sweepRecord(hash, id, sweepLogTime) - 1;
     }
 }
