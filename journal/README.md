@@ -51,6 +51,7 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 | | Cold nodes | [Warm-up](design/warm-up.md) |
 | State | The window store | [Windows](design/windows.md) |
 | | Aggregate functions and long windows | [Aggregates](design/aggregates.md) |
+| | One record per key | [Window records](design/window-records.md) |
 | | Secondary keys | [Delta streams](design/delta-streams.md) |
 | | Decisions and idempotency keys | [Decisions](design/decisions.md) |
 | | The answer to a retry | [Retried answers](design/retried-answers.md) |
