@@ -610,7 +610,7 @@ public final class RaftReplica {
                 context.host.applyEntry(entry.index(), entry.epoch(), entry.payload(), PAYLOAD_HEADER_BYTES);
             }
         }
-        log.trimTail();
+        log.trimTail(context.checkpoints.getPeerNeededIndex());
         unappliedEntries.evictExcess();
     }
 }

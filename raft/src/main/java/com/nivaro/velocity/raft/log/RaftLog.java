@@ -45,6 +45,9 @@ public final class RaftLog {
     private long firstMemoryIndex;
     private long lastIndex;
     private long lastEpoch;
+    /** The entries from here to the last are known to have {@link #lastEpoch}. */
+    private long lastEpochIndex;
+
     private long durableIndex;
     private long commitIndex;
     private long appliedIndex;
@@ -215,8 +218,10 @@ public final class RaftLog {
         return entry;
     }
 
-    public void trimTail() {
-        while (tailBytes > maxTailBytes && firstMemoryIndex <= Math.min(appliedIndex, durableIndex)) {
+    /** Drops the applied entries beyond the limit, and those before {@code peerNeededIndex}, so that most die young. */
+    public void trimTail(long peerNeededIndex) {
+        while ((tailBytes > maxTailBytes || firstMemoryIndex < peerNeededIndex)
+                && firstMemoryIndex <= Math.min(appliedIndex, durableIndex)) {
             tailBytes -= getResidentBytes(firstMemoryIndex);
             entries[getSlot(firstMemoryIndex++)] = null;
         }
@@ -276,6 +281,7 @@ public final class RaftLog {
         firstMemoryIndex = baseIndex + 1;
         lastIndex = baseIndex;
         lastEpoch = point.epoch();
+        lastEpochIndex = baseIndex;
         durableIndex = baseIndex;
         commitIndex = baseIndex;
         appliedIndex = baseIndex;
@@ -293,7 +299,7 @@ public final class RaftLog {
     }
 
     private long getEpoch(long index) {
-        if (index == lastIndex) {
+        if (index >= lastEpochIndex) {
             return lastEpoch;
         }
         return isResident(index) ? getEntry(index).epoch() : findEpochRun(index).getValue();
@@ -313,6 +319,7 @@ public final class RaftLog {
         }
         if (entry.epoch() != lastEpoch) {
             epochByFirstIndex.put(entry.index(), entry.epoch());
+            lastEpochIndex = entry.index();
         }
         if (!entry.isGap() && entry.isConfiguration()) {
             configurations.addEntry(entry, appliedIndex);
@@ -328,6 +335,7 @@ public final class RaftLog {
 
     private void truncateFrom(long index) {
         lastEpoch = getEpoch(index - 1);
+        lastEpochIndex = index - 1;
         while (lastIndex >= index) {
             unappliedBytes -= sizes[getSlot(lastIndex)];
             residentUnappliedBytes -= getResidentBytes(lastIndex);

@@ -47,6 +47,9 @@ public final class FollowerProgress {
     private long targetVersion;
     private long sentCommitIndex;
     private long sentDurableIndex;
+    /** The follower should commit up to here by itself, once it has synced. If it does not, a heartbeat tells it. */
+    private long committableIndex;
+
     private long lastSendNanos;
 
     /** When every available entry had last been sent. */
@@ -204,12 +207,16 @@ public final class FollowerProgress {
                         batch));
         sentCommitIndex = log.getCommitIndex();
         sentDurableIndex = durableIndex;
+        if (isQuorumWithOwner && rounds.hasProvenRound()) {
+            committableIndex = Math.min(durableIndex, nextIndex - 1);
+        }
         lastSendNanos = nowNanos;
         return canSendEntries() ? nowNanos : Long.MAX_VALUE;
     }
 
     private long getCommitDeadlineNanos() {
-        boolean isUseful = sentCommitIndex < Math.min(log.getCommitIndex(), nextIndex - 1);
+        long knownIndex = Math.max(sentCommitIndex, Math.min(committableIndex, verifiedMatchIndex));
+        boolean isUseful = knownIndex < Math.min(log.getCommitIndex(), nextIndex - 1);
         return isUseful ? lastSendNanos + context.options.commitDelayNanos() : Long.MAX_VALUE;
     }
 

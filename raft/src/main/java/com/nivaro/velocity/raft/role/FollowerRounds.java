@@ -63,6 +63,10 @@ final class FollowerRounds {
         }
     }
 
+    boolean hasProvenRound() {
+        return provenRound > 0;
+    }
+
     boolean isAnswerDue() {
         return urgentRound > sentRound && provenRound > sentRound;
     }

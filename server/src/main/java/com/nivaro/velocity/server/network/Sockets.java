@@ -34,6 +34,16 @@ public final class Sockets {
         }
     }
 
+    /**
+     * Keeps the kernel from acknowledging each packet of a connection that carries no reply, which costs as much as
+     * sending one. The kernel reverts that after a silence, so the caller repeats it. NIO has no such option.
+     */
+    public static void delayAcknowledgements(Channel channel) {
+        if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
+            socket.config().setTcpQuickAck(false);
+        }
+    }
+
     /** Sends the content of {@code buffer} with one system call, and clears it. */
     public static void sendBuffer(Channel channel, ByteWriter buffer) {
         int size = buffer.getSize();

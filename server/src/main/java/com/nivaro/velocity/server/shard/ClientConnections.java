@@ -221,15 +221,18 @@ final class ClientConnections {
 
     /** Shrinks the buffers of idle clients, and closes slow ones and those whose credential has changed. */
     void maintainConnections(long nowNanos) {
-        connections.forEach(ClientConnection::shrinkBuffersIfIdle);
-        connections.forEach(connection -> connection.getResponses().recordSendProgress(nowNanos));
-        connections.stream()
-                .filter(ClientConnection::hasOutdatedCredential)
-                .toList()
-                .forEach(ClientConnection::closeConnection);
-        connections.stream()
-                .filter(connection -> connection.getResponses().isPausedTooLong(nowNanos))
-                .toList()
-                .forEach(ClientConnection::closeSlowClient);
+        List<Runnable> closures = new ArrayList<>();
+        for (ClientConnection connection : connections) {
+            connection.shrinkBuffersIfIdle();
+            if (connection.hasOutdatedCredential()) {
+                closures.add(connection::closeConnection);
+            } else if (connection.getResponses().isPaused()) {
+                connection.getResponses().recordSendProgress(nowNanos);
+                if (connection.getResponses().isPausedTooLong(nowNanos)) {
+                    closures.add(connection::closeSlowClient);
+                }
+            }
+        }
+        closures.forEach(Runnable::run);
     }
 }

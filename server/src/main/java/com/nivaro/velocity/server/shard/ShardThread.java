@@ -490,6 +490,7 @@ public final class ShardThread implements ShardHost {
             settlingMeter.restart(nowNanos);
         }
         clients.maintainConnections(nowNanos);
+        incomingPeerChannels.values().forEach(Sockets::delayAcknowledgements);
         if (nowNanos >= nextCheckpointRequestNanos && log.getPinnedBytes() > resources.getPinnedLogLimitBytes()) {
             nextCheckpointRequestNanos = nowNanos + CHECKPOINT_REQUEST_INTERVAL_NANOS;
             runningShard.requestCheckpoints();
