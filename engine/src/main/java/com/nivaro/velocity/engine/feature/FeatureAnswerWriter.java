@@ -15,8 +15,9 @@ import com.nivaro.velocity.protocol.frame.Responses;
 
 /** Writes the response to a {@link FeatureCall} whose event is durable: its {@link FeatureAnswer}, and the append's own answer. */
 final class FeatureAnswerWriter {
-    /** The log time of a first answer is from another reading of cluster time, which can have been ahead by this much. */
-    private static final long MAX_CLOCK_ERROR_MILLIS = 100;
+    /** The log time of a first answer is from another reading of cluster time, which can have been 100 ms ahead. This
+     * node's reading falls behind while it gets no new sample. */
+    private static final long MAX_CLOCK_ERROR_MILLIS = 100 + ClusterClock.MAX_SAMPLE_AGE_MILLIS;
 
     private final ShardContext context;
     private final ReplicaLookup replicas;
