@@ -15,8 +15,10 @@ nodes:
   - {id: 3, zone: c, address: "10.0.3.5:7400"}
 
 # Fixed for the life of the cluster. Choose it for the largest cluster that you expect: a multiple of
-# 3 x shard_count x nodes per zone. 36 suits one or three nodes per zone with 4 shards each.
-partition_count: 36
+# 3 x shard_count x nodes per zone. With 48, a cluster of 4 shards per node grows to 12 nodes with an
+# owner on every shard, and to 48 nodes with an owner on every node. A cluster that will not grow needs less CPU with
+# 3 x shard_count (docs/operate/capacity.md#partitions).
+partition_count: 48
 
 # The streams, aggregates and decisions that the cluster starts with (docs/reference/schema.md).
 schema: schema.yaml
