@@ -5,7 +5,8 @@ seed: 1                        # fixes the traffic; event ids and verified keys 
 rate: 250000                   # authorizations per second, bursts included, with Poisson arrivals
 preload: false                 # first fill the window with backdated authorizations, as fast as the cluster answers
 history_duration: 0s           # before that, send this much older history, without bursts and without a guard,
-history_charges_per_day: 2     # with this many charges per card and day on average
+history_charges_per_day: 2     # with this many charges on every card and day
+history_is_preloaded: false    # benchmarks/preload has put it into the windows, so send only that of the verified cards
 ramp_up: 5s                    # the rate stays low, then rises, while the JIT compiles; not measured
 warmup: 3s                     # at the full rate; not measured. 5m fills the window without `preload`
 duration: 60s                  # measured

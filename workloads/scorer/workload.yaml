@@ -1,5 +1,5 @@
-# A fraud scorer's call: a guarded append that returns 60 features of five keys. The cluster needs schema.yaml of this
-# directory. The run must not span midnight UTC.
+# A fraud scorer's call: a guarded append that returns 60 features of five keys. The cluster needs schema.yaml or
+# schema-0.3.0.yaml of this directory. The run must not span midnight UTC.
 verifies_features: true
 guard_decision: authorize
 card_count: 2000000

@@ -154,6 +154,9 @@ public final class BenchmarkCommand implements Callable<Integer> {
                             workloads.getFirst().retention(),
                             temporaryCluster.getCluster().getDirectory()),
                     nodeSettings);
+            if (workloads.getFirst().historyIsPreloaded()) {
+                preloadWindows(cluster);
+            }
             ToolCpus toolCpus = ToolCpus.divideCpus(cluster.getRemainingCpus());
 
             String setup = describeCluster(cluster.getState().plan(), allCpus) + "; "
@@ -199,6 +202,26 @@ public final class BenchmarkCommand implements Callable<Integer> {
             System.out.print(last.faults().formatTable());
         }
         return measurements.stream().anyMatch(Measurement::hasFailed) ? ExitCode.SOFTWARE : ExitCode.OK;
+    }
+
+    private void preloadWindows(LocalCluster cluster) throws IOException, InterruptedException {
+        if (nodeCheckout != null) {
+            throw new IllegalArgumentException(
+                    "history_is_preloaded writes the files of this checkout, so it excludes --node-checkout");
+        }
+        cluster.killAllNodes();
+        List<String> command = new ArrayList<>(workloadOptions.listArguments());
+        command.addFirst(Installation.findInstallation()
+                .homeDirectory()
+                .resolve("benchmarks/preload-windows")
+                .toString());
+        command.add("--directory=" + cluster.getDirectory());
+        int exitCode = new ProcessBuilder(command).inheritIO().start().waitFor();
+        if (exitCode != 0) {
+            throw new IllegalStateException("benchmarks/preload-windows failed with exitCode=" + exitCode);
+        }
+        cluster.getNodes().forEach(node -> cluster.startNode(node.id()));
+        cluster.waitUntilServing();
     }
 
     private List<Workload> loadWorkloads() {

@@ -2,7 +2,9 @@ package com.nivaro.velocity.cli.testing;
 
 import com.nivaro.velocity.testkit.workload.Workload;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -39,6 +41,16 @@ final class WorkloadOptions {
         addOverride("seed", seed);
         addOverride("retention", retention);
         return Workload.load(workloadFile, overrides);
+    }
+
+    /** Returns the arguments that give another command the last workload that was loaded. */
+    List<String> listArguments() {
+        List<String> arguments = new ArrayList<>();
+        if (workloadFile != null) {
+            arguments.add("--workload=" + workloadFile);
+        }
+        overrides.forEach((name, value) -> arguments.add("--set=" + name + "=" + value));
+        return arguments;
     }
 
     /** Sets a parameter that the command line has not set. */

@@ -93,6 +93,6 @@ class AggregateRead extends Request<ReadResult> {
     }
 
     private String getKeyValue() {
-        return isMerchant ? context.keys().getMerchantId(key) : context.keys().getCardNumber(key);
+        return isMerchant ? context.keys().getMerchantId(key) : context.formatCardKey(key);
     }
 }

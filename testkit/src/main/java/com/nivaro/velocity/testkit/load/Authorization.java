@@ -137,6 +137,10 @@ final class Authorization extends Request<AppendResult> {
         if (row != KeySpace.NO_ROW) {
             recordVerifiedAnswer(result, sentNanos, receivedNanos);
         }
+        FeatureChecker features = context.features();
+        if (features != null && !context.isPreload()) {
+            features.recordFreshness(transaction, result, sentNanos);
+        }
         if (charges != null && !result.isDeclined()) {
             charges.addCharge(transaction, result);
         }
@@ -173,7 +177,9 @@ final class Authorization extends Request<AppendResult> {
 
     private void addCardAnswer(
             AppendResult result, long sentNanos, long receivedNanos, @Nullable Position minimum, Position position) {
-        if (context.keys().isVerifiedCard(transaction.card()) && !context.isPreload()) {
+        if (context.keys().isVerifiedCard(transaction.card())
+                && !context.isPreload()
+                && context.hasCardAsPrimaryKey()) {
             AggregateCopies.checkCopies(
                     result.aggregates(), context.history().getViolations(), () -> describeRequest() + ": " + result);
             context.history()

@@ -1,5 +1,7 @@
 package com.nivaro.velocity.testkit.load;
 
+import java.util.Collections;
+
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ClusterLayout;
@@ -73,12 +75,24 @@ final class ClientPool implements AutoCloseable {
         return pool;
     }
 
+    /** The card of a scorer is a local key, whose value has several fields. */
+    private static String createAnyValue(VelocityClient client, String keyName) {
+        int fieldCount = client.getSchema().streams().stream()
+                .filter(stream -> stream.name().equals(PaymentsSchema.STREAM))
+                .flatMap(stream -> stream.keys().stream())
+                .filter(key -> key.name().equals(keyName))
+                .mapToInt(key -> key.fieldIds().size())
+                .findFirst()
+                .orElse(1);
+        return String.join(",", Collections.nCopies(fieldCount, "0"));
+    }
+
     /** Fails at once on a cluster with another schema, instead of failing every request of the run. */
     private static void requirePaymentsSchema(VelocityClient client) {
         ReadOptions options = ReadOptions.DEFAULTS.withMaxStalenessMillis(ReadOptions.UNLIMITED_STALENESS_MILLIS);
         for (String keyName : List.of(PaymentsSchema.CARD, PaymentsSchema.MERCHANT)) {
             try {
-                var aggregates = client.read(PaymentsSchema.STREAM, keyName, "0", options)
+                var aggregates = client.read(PaymentsSchema.STREAM, keyName, createAnyValue(client, keyName), options)
                         .aggregates();
                 List.of(PaymentsSchema.COUNT, PaymentsSchema.SPEND).forEach(aggregates::getValue);
             } catch (VelocityException exception) {

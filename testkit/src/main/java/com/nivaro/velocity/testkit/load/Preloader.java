@@ -1,5 +1,6 @@
 package com.nivaro.velocity.testkit.load;
 
+import com.nivaro.velocity.testkit.workload.TransactionSource;
 import com.nivaro.velocity.testkit.workload.Workload;
 import java.io.PrintStream;
 import java.time.Duration;
@@ -106,8 +107,9 @@ final class Preloader {
         long durationMillis = workload.historyDuration().toMillis();
         PreloadedEvents events = new PreloadedEvents(
                 sequenceCount, endMillis - durationMillis, (double) durationMillis / (double) sequenceCount);
-        for (long startSequence = 0; startSequence < sequenceCount; startSequence += HISTORY_ROUND_SEQUENCE_COUNT) {
-            long endSequence = Math.min(sequenceCount, startSequence + HISTORY_ROUND_SEQUENCE_COUNT);
+        long roundCount = HISTORY_ROUND_SEQUENCE_COUNT * (workload.historyIsPreloaded() ? 100 : 1);
+        for (long startSequence = 0; startSequence < sequenceCount; startSequence += roundCount) {
+            long endSequence = Math.min(sequenceCount, startSequence + roundCount);
             sendEvents(startSequence, endSequence, events::getTimeMillis);
             long sentCount = endSequence * clients.getSenderCount();
             progress.printf(
@@ -126,7 +128,10 @@ final class Preloader {
         int senderCount = clients.getSenderCount();
         List<Tasks.Task> tasks = IntStream.range(0, senderCount)
                 .<Tasks.Task>mapToObj(senderIndex -> () -> sender.sendAllFromSender(
-                        senderIndex, IntStream.range(0, Math.toIntExact(endSequence - startSequence)), offset -> {
+                        senderIndex,
+                        IntStream.range(0, Math.toIntExact(endSequence - startSequence))
+                                .filter(offset -> !isInWindows((startSequence + offset) * senderCount + senderIndex)),
+                        offset -> {
                             long sequence = startSequence + offset;
                             return Authorization.createNew(
                                     context,
@@ -138,5 +143,13 @@ final class Preloader {
                 .toList();
         Tasks.runConcurrently(tasks, clients::getThreadFactory);
         context.history().getViolations().requireEmpty("the preload");
+    }
+
+    /** The keys of a verified card are new in each run, so no preloaded window has them. */
+    private boolean isInWindows(long index) {
+        TransactionSource transactions = context.transactions();
+        return context.workload().historyIsPreloaded()
+                && transactions.isHistorical(index)
+                && !context.keys().isVerifiedCard(transactions.getHistoricalCard(index));
     }
 }

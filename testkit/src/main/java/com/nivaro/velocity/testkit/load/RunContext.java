@@ -46,6 +46,12 @@ record RunContext(
                 clock.originMillis(),
                 workload.maxClockSkew().toMillis());
         TransactionSource transactions = new TransactionSource(workload);
+        ScorerCall scorerCall = workload.verifiesFeatures()
+                ? new ScorerCall(
+                        workload,
+                        keys,
+                        clients.getClient(0).getMetadata().schemas().getLast().text())
+                : null;
         History history = new History(options, keys);
         return new RunContext(
                 workload,
@@ -56,19 +62,8 @@ record RunContext(
                 new LatestAnswers(),
                 new Retention(workload, clock, clients.getSenderCount(), PreloadedEvents.NONE),
                 new HotCharge(),
-                workload.verifiesFeatures() ? new ScorerCall(workload, keys) : null,
-                workload.verifiesFeatures()
-                        ? new FeatureChecker(
-                                workload,
-                                keys,
-                                transactions,
-                                history,
-                                clients.getClient(0)
-                                        .getMetadata()
-                                        .schemas()
-                                        .getLast()
-                                        .text())
-                        : null,
+                scorerCall,
+                scorerCall == null ? null : new FeatureChecker(workload, keys, transactions, history, scorerCall),
                 /* isPreload= */ true);
     }
 
@@ -88,6 +83,20 @@ record RunContext(
                 scorerCall,
                 features,
                 /* isPreload= */ false);
+    }
+
+    /** Returns the primary key of the events of {@code card}. */
+    String formatPrimaryKey(int card) {
+        return scorerCall == null ? keys.getCardNumber(card) : scorerCall.formatPrimaryKey(card);
+    }
+
+    /** Returns the value by which a read names the key {@code card}. */
+    String formatCardKey(int card) {
+        return scorerCall == null ? keys.getCardNumber(card) : scorerCall.formatCardKey(card);
+    }
+
+    boolean hasCardAsPrimaryKey() {
+        return scorerCall == null || scorerCall.hasCardAsPrimaryKey();
     }
 
     RunContext withEmptyHistory() {

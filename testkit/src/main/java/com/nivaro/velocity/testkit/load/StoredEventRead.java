@@ -18,9 +18,8 @@ final class StoredEventRead extends Request<EventResult> {
 
     StoredEventRead(RunContext context, long eventIndex, Consumer<@Nullable StoredEvent> recorder) {
         super(context);
-        this.cardNumber = context.keys()
-                .getCardNumber(
-                        context.transactions().createTransaction(eventIndex).card());
+        this.cardNumber = context.formatPrimaryKey(
+                context.transactions().createTransaction(eventIndex).card());
         this.eventId = context.keys().getEventId(eventIndex);
         this.eventIndex = eventIndex;
         this.recorder = recorder;

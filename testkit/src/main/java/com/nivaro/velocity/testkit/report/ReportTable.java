@@ -3,6 +3,7 @@ package com.nivaro.velocity.testkit.report;
 import com.nivaro.velocity.testkit.report.LoadReport.Latency;
 import com.nivaro.velocity.testkit.report.LoadReport.Verification;
 import com.nivaro.velocity.testkit.scorer.FeatureChecker;
+import com.nivaro.velocity.testkit.scorer.FeatureFreshness;
 import java.util.Formatter;
 import java.util.Locale;
 
@@ -74,6 +75,12 @@ final class ReportTable {
             out.format(
                     "             features: %,d answers exactly, %,d within bounds, %,d missing; %,d verdicts%n",
                     features.exactCount(), features.boundedCount(), features.missingCount(), features.verdictCount());
+            FeatureFreshness.Summary secondary = features.secondaryKeys();
+            if (secondary != null) {
+                out.format(
+                        "             secondary keys: %.3f%% missing; staleness p50 %d, p99.9 %d, max %d ms%n",
+                        100 * secondary.missingShare(), secondary.p50Ms(), secondary.p999Ms(), secondary.maxMs());
+            }
         }
         report.violations().forEach(violation -> out.format("  %s%n", violation));
         out.format(

@@ -22,6 +22,7 @@ final class AnswerComparison {
     private final Map<String, FeatureDefinition> features;
     private final KeyAnswer answer;
     private final List<ModelEvent> possibleEvents;
+    private final boolean lacksRequiredEvent;
     /** For each partition with an uncertain event: 0, and the offsets of those events. */
     private final Map<Integer, List<Long>> cutsByPartition = new TreeMap<>();
 
@@ -30,6 +31,7 @@ final class AnswerComparison {
         this.features = features;
         this.answer = answer;
         possibleEvents = events.stream().filter(answer::mayCover).toList();
+        lacksRequiredEvent = events.stream().anyMatch(event -> answer.mustCover(event) && !answer.mayCover(event));
         for (ModelEvent event : possibleEvents) {
             if (!answer.mustCover(event)) {
                 cutsByPartition
@@ -48,6 +50,9 @@ final class AnswerComparison {
         if (!answer.values().keySet().equals(features.keySet())) {
             return Optional.of(
                     "the features %s, expected %s".formatted(answer.values().keySet(), features.keySet()));
+        }
+        if (lacksRequiredEvent) {
+            return Optional.of("a staleness by which it would include its own event");
         }
         if (!isExact()) {
             return findValueOutOfBounds();

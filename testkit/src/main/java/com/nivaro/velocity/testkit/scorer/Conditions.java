@@ -39,7 +39,7 @@ final class Conditions {
         };
     }
 
-    private static <T> Function<T, @Nullable Object> compileSum(
+    static <T> Function<T, @Nullable Object> compileSum(
             String text, Function<String, Function<T, @Nullable Object>> names) {
         Matcher sum = LAST_TERM.matcher(text);
         if (sum.matches()) {

@@ -9,6 +9,7 @@ import com.nivaro.velocity.testkit.history.ViolationKind;
 import com.nivaro.velocity.testkit.history.ViolationLog;
 import com.nivaro.velocity.testkit.workload.KeySpace;
 import com.nivaro.velocity.testkit.workload.PaymentsSchema;
+import com.nivaro.velocity.testkit.workload.Transaction;
 import com.nivaro.velocity.testkit.workload.TransactionSource;
 import com.nivaro.velocity.testkit.workload.Workload;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -34,14 +36,23 @@ public final class FeatureChecker {
 
     private static final int MIN_ANSWERS_PER_KEY = 3;
 
+    /** The 5 minutes for which a retry gets its primary and local keys, less a margin for the nodes' clocks. */
+    private static final long RETRY_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(290);
+
     /**
      * What was checked. An answer is the features of one key.
      *
      * @param boundedCount answers that so many events overlapped that they were checked only against bounds
      * @param missingCount keys that a kept call has a value for, but got no features of
      * @param verdictCount outcomes of the guard
+     * @param secondaryKeys null unless the calls name a feature set
      */
-    public record Counts(long exactCount, long boundedCount, long missingCount, long verdictCount) {}
+    public record Counts(
+            long exactCount,
+            long boundedCount,
+            long missingCount,
+            long verdictCount,
+            FeatureFreshness.@Nullable Summary secondaryKeys) {}
 
     private record AppendAnswer(int row, AppendResult result, long sentNanos, long receivedNanos) {}
 
@@ -55,22 +66,32 @@ public final class FeatureChecker {
     private final TransactionSource transactions;
     private final EventTable events;
     private final ViolationLog violations;
+    private final ScorerCall scorerCall;
     private final ScorerModel model;
+    private final FeatureFreshness freshness;
     private final Queue<AppendAnswer> appends = new ConcurrentLinkedQueue<>();
     private final Map<KeyValue, List<Check>> checksByKey = new HashMap<>();
     private final LongAdder exactCount = new LongAdder();
     private final LongAdder boundedCount = new LongAdder();
     private final LongAdder verdictCount = new LongAdder();
 
-    /** Throws {@link IllegalArgumentException} if the model does not support the schema. */
     public FeatureChecker(
-            Workload workload, KeySpace keys, TransactionSource transactions, History history, String schemaText) {
+            Workload workload, KeySpace keys, TransactionSource transactions, History history, ScorerCall scorerCall) {
         this.workload = workload;
         this.keys = keys;
         this.transactions = transactions;
         events = history.getEvents();
         violations = history.getViolations();
-        model = new ScorerModel(schemaText, workload.guardDecision());
+        this.scorerCall = scorerCall;
+        model = scorerCall.getModel();
+        freshness = new FeatureFreshness(workload, keys, model);
+    }
+
+    /** Records the answer to any call, whether or not it is verified. */
+    public void recordFreshness(Transaction transaction, AppendResult result, long sentNanos) {
+        if (scorerCall.usesFeatureSet()) {
+            freshness.recordAnswer(transaction, result, sentNanos);
+        }
     }
 
     /** Records the answer to the {@link ScorerCall} of the event in {@code row}. Other cards' calls check the hot merchants. */
@@ -89,15 +110,20 @@ public final class FeatureChecker {
         Map<Integer, Long> offsets = keyName.equals(PaymentsSchema.MERCHANT)
                 ? result.sources()
                 : Map.of(result.position().partition(), result.position().offset());
+        // The value of a local key starts with the account.
+        ModelEvent anyEvent = new ModelEvent(
+                new ScorerFields(ScorerFields.findAccount(workload, key), key, key, 0, 0, "", 0), false, 0, 0, 0, 0);
         addCheck(
-                new KeyValue(keyName, List.of(key)),
+                new KeyValue(
+                        keyName,
+                        Objects.requireNonNull(model.getKeys().get(keyName)).findValue(anyEvent)),
                 new Check(new KeyAnswer(keyName, result.aggregates().toMap(), result.asOf(), offsets, null), null));
     }
 
     /** Runs once, after the outcomes are resolved. Without that there is no exact model, and the run has failed anyway. */
     public Counts checkFeatures() {
         if (events.streamRows().parallel().anyMatch(events::isUnresolved)) {
-            return new Counts(0, 0, 0, 0);
+            return new Counts(0, 0, 0, 0, null);
         }
         long missingCount = appends.stream().mapToLong(this::addChecks).sum();
         Map<KeyValue, List<ModelEvent>> eventsByKey = events.streamRows()
@@ -112,24 +138,41 @@ public final class FeatureChecker {
         List.copyOf(checksByKey.entrySet()).parallelStream()
                 .forEach(entry -> checkKey(
                         entry.getKey(), entry.getValue(), eventsByKey.getOrDefault(entry.getKey(), List.of())));
-        return new Counts(exactCount.sum(), boundedCount.sum(), missingCount, verdictCount.sum());
+        return new Counts(
+                exactCount.sum(),
+                boundedCount.sum(),
+                missingCount,
+                verdictCount.sum(),
+                scorerCall.usesFeatureSet() ? freshness.summarizeAnswers() : null);
     }
 
     /** Returns the number of verified keys that the call got no answer for. */
     private long addChecks(AppendAnswer call) {
         Map<String, KeyAnswer> answersByKeyName =
-                ScorerCall.listAnswers(call.result, call.sentNanos, call.receivedNanos).stream()
+                scorerCall.listAnswers(call.result, call.sentNanos, call.receivedNanos).stream()
                         .collect(Collectors.toMap(KeyAnswer::keyName, Function.identity()));
         long missingCount = 0;
         for (KeyValue key : listVerifiedKeys(createEvent(call.row))) {
             KeyAnswer answer = answersByKeyName.get(key.keyName);
             if (answer == null) {
                 missingCount++;
+                checkMissingKey(key, call);
             } else {
                 addCheck(key, new Check(answer, call));
             }
         }
         return missingCount;
+    }
+
+    /** The events of a preload have no feature set, and their instants are a month earlier. */
+    private void checkMissingKey(KeyValue key, AppendAnswer call) {
+        if (scorerCall.usesFeatureSet()
+                && !model.isSecondaryKey(key.keyName)
+                && call.receivedNanos - events.getSentNanos(call.row) < RETRY_PERIOD_NANOS) {
+            violations.add(
+                    ViolationKind.WRONG_FEATURE,
+                    () -> "%s is missing in the answer to %s".formatted(key, events.describeWrite(call.row)));
+        }
     }
 
     private synchronized void addCheck(KeyValue key, Check check) {

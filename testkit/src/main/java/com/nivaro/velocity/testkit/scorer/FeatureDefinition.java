@@ -1,6 +1,7 @@
 package com.nivaro.velocity.testkit.scorer;
 
 import com.nivaro.velocity.testkit.Durations;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
@@ -10,6 +11,7 @@ import java.util.LongSummaryStatistics;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -22,6 +24,7 @@ final class FeatureDefinition {
         COUNT,
         SUM,
         AVG,
+        STDDEV,
         MIN,
         MAX,
         COUNT_DISTINCT,
@@ -40,9 +43,13 @@ final class FeatureDefinition {
     /** Throws {@link IllegalArgumentException} if the model does not support the declaration. */
     FeatureDefinition(JsonNode declaration) {
         kind = Kind.valueOf(declaration.required("function").asString().toUpperCase(Locale.ROOT));
-        field = kind == Kind.COUNT
-                ? _ -> true
-                : ModelEvent.findField(declaration.required("field").asString());
+        if (declaration.has("value")) {
+            field = Conditions.compileSum(declaration.required("value").asString(), FeatureDefinition::findEventField);
+        } else {
+            field = kind == Kind.COUNT
+                    ? _ -> true
+                    : ModelEvent.findField(declaration.required("field").asString());
+        }
         filter = declaration.has("where")
                 ? Conditions.compileCondition(
                         declaration.required("where").asString(), FeatureDefinition::findEventField)
@@ -101,10 +108,25 @@ final class FeatureDefinition {
                         newestFirst.mapToLong(Long.class::cast).summaryStatistics();
                 yield values.getCount() == 0 ? null : values.getAverage();
             }
+            case STDDEV ->
+                computeStandardDeviation(newestFirst.mapToLong(Long.class::cast).toArray());
             case MIN -> newestFirst.map(Long.class::cast).min(Long::compare).orElse(null);
             case MAX -> newestFirst.map(Long.class::cast).max(Long::compare).orElse(null);
             case FIRST -> newestFirst.reduce((_, earlier) -> earlier).orElse(null);
             case LAST -> newestFirst.findFirst().orElse(null);
         };
+    }
+
+    /** Of the population, from the exact distances to the mean. Each is scaled by the count, so that it is an integer. */
+    private static @Nullable Double computeStandardDeviation(long[] values) {
+        if (values.length == 0) {
+            return null;
+        }
+        long sum = LongStream.of(values).sum();
+        BigInteger squares = LongStream.of(values)
+                .mapToObj(value -> BigInteger.valueOf(Math.multiplyExact(value, values.length) - sum)
+                        .pow(2))
+                .reduce(BigInteger.ZERO, BigInteger::add);
+        return Math.sqrt(squares.doubleValue() / Math.pow(values.length, 3));
     }
 }

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.testkit.scorer;
 
+import com.nivaro.velocity.protocol.Position;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -15,15 +16,30 @@ record KeyAnswer(
         long asOfMillis,
         Map<Integer, Long> offsetByPartition,
         @Nullable Interval interval) {
-    /** An event that was acknowledged before the start is covered, and one that was sent after the end is not. */
-    record Interval(long startNanos, long endNanos) {}
+    /**
+     * An event that was acknowledged before the start is covered, and one that was sent after the end is not.
+     *
+     * @param firstExcluded no event of its partition from this position on is covered
+     */
+    record Interval(
+            long startNanos, long endNanos, @Nullable Position firstExcluded) {
+        boolean admits(ModelEvent event) {
+            return event.sentNanos() <= endNanos
+                    && (firstExcluded == null
+                            || event.partition() != firstExcluded.partition()
+                            || event.offset() < firstExcluded.offset());
+        }
+    }
 
     boolean mustCover(ModelEvent event) {
-        return event.offset() <= offsetByPartition.getOrDefault(event.partition(), 0L)
-                || (interval != null && event.acknowledgedNanos() < interval.startNanos);
+        return isWithinOffsets(event) || (interval != null && event.acknowledgedNanos() < interval.startNanos);
+    }
+
+    private boolean isWithinOffsets(ModelEvent event) {
+        return event.offset() <= offsetByPartition.getOrDefault(event.partition(), 0L);
     }
 
     boolean mayCover(ModelEvent event) {
-        return mustCover(event) || (interval != null && event.sentNanos() <= interval.endNanos);
+        return interval == null ? mustCover(event) : isWithinOffsets(event) || interval.admits(event);
     }
 }

@@ -26,8 +26,9 @@ record ModelEvent(
             case "channel" -> event -> event.fields.getChannel();
             case "amount" -> event -> (long) event.fields.amount();
             case "amount_squared" -> event -> event.fields.getSquaredAmount();
-            case "event_time" -> ModelEvent::getTimeMillis;
+            case "time", "event_time" -> ModelEvent::getTimeMillis;
             case "declined" -> ModelEvent::declined;
+            case "outcome.approved" -> event -> !event.declined;
             case "fraud" -> _ -> false;
             case "captured", "released", "refunded" -> _ -> 0L;
             default -> throw new IllegalArgumentException("the scorer's model has no field '%s'".formatted(name));

@@ -22,7 +22,7 @@ record ScorerFields(int account, int card, int merchant, int amount, int device,
     static ScorerFields createFields(Workload workload, KeySpace keys, Transaction transaction, long timeMillis) {
         int card = transaction.card();
         boolean hasSiblings = card < workload.cardCount();
-        int account = hasSiblings ? card - card % workload.cardsPerAccount() : card;
+        int account = findAccount(workload, card);
         SplittableRandom random = new SplittableRandom(~transaction.index());
         int device = random.nextDouble() < ONLINE_SHARE ? card : NO_DEVICE;
         // The owner of another device is verified exactly if this card is, so a verified device has no unrecorded
@@ -42,6 +42,10 @@ record ScorerFields(int account, int card, int merchant, int amount, int device,
                 device,
                 COUNTRIES.get(countryRandom.nextInt(COUNTRIES.size())),
                 timeMillis);
+    }
+
+    static int findAccount(Workload workload, int card) {
+        return card < workload.cardCount() ? card - card % workload.cardsPerAccount() : card;
     }
 
     String getChannel() {

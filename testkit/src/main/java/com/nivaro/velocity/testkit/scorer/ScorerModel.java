@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,8 @@ final class ScorerModel {
                 .required("streams")
                 .required(PaymentsSchema.STREAM);
         stream.required("aggregates").forEachEntry((keyName, declarations) -> {
-            JsonNode composite = stream.path("composite_keys").path(keyName);
+            JsonNode composite = stream.path(stream.path("local_keys").has(keyName) ? "local_keys" : "composite_keys")
+                    .path(keyName);
             List<String> fieldNames = composite.isArray()
                     ? composite.valueStream().map(JsonNode::asString).toList()
                     : List.of(keyName);
@@ -68,6 +70,21 @@ final class ScorerModel {
         return stream.required("primary_key").asString();
     }
 
+    boolean isSecondaryKey(String keyName) {
+        return !keyName.equals(getPrimaryKeyName())
+                && !stream.path("local_keys").has(keyName);
+    }
+
+    boolean hasField(String name) {
+        return stream.path("fields").has(name);
+    }
+
+    /** Returns the first feature set, or null if there is none. It must have every key. */
+    @Nullable
+    String findFeatureSetName() {
+        return stream.path("feature_sets").propertyNames().stream().findFirst().orElse(null);
+    }
+
     boolean isApproved(GuardInput input) {
         return conditions.stream().allMatch(condition -> condition.test(input));
     }
@@ -81,9 +98,19 @@ final class ScorerModel {
             return _ -> value;
         }
         if (name.startsWith("aggregates.")) {
+            int separator = member.indexOf('.');
+            String keyName = separator < 0 ? getPrimaryKeyName() : member.substring(0, separator);
             FeatureDefinition feature = new FeatureDefinition(
-                    stream.required("aggregates").required(getPrimaryKeyName()).required(member));
-            return input -> feature.computeValue(input.earlierEvents, input.timeMillis);
+                    stream.required("aggregates").required(keyName).required(member.substring(separator + 1)));
+            Key key = Objects.requireNonNull(keysByName.get(keyName));
+            return input -> {
+                List<Object> value = key.findValue(input.event);
+                return feature.computeValue(
+                        input.earlierEvents.stream()
+                                .filter(other -> key.findValue(other).equals(value))
+                                .toList(),
+                        input.timeMillis);
+            };
         }
         Function<ModelEvent, @Nullable Object> field = FeatureDefinition.findEventField(name);
         return input -> field.apply(input.event);

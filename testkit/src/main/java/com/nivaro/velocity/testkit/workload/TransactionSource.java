@@ -53,6 +53,11 @@ public final class TransactionSource {
         return index < historyCount;
     }
 
+    /** The cards take turns in the history. */
+    public int getHistoricalCard(long index) {
+        return (int) (index % workload.cardCount());
+    }
+
     public Transaction createTransaction(long index) {
         SplittableRandom random = new SplittableRandom(baseSeed + index);
         int card = drawCard(index, random);
@@ -74,7 +79,10 @@ public final class TransactionSource {
 
     private int drawCard(long index, SplittableRandom random) {
         double choice = random.nextDouble();
-        if (choice < burstShare && !isHistorical(index)) {
+        if (isHistorical(index)) {
+            return getHistoricalCard(index);
+        }
+        if (choice < burstShare) {
             long burstCard =
                     burstCardCount * (long) ((double) index * burstsPerTransaction) + random.nextInt(burstCardCount);
             return workload.cardCount() + (int) (burstCard % BURST_CARD_RANGE);

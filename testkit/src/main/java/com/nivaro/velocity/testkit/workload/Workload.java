@@ -13,6 +13,7 @@ public record Workload(
         boolean preload,
         Duration historyDuration,
         double historyChargesPerDay,
+        boolean historyIsPreloaded,
         Duration rampUp,
         Duration warmup,
         Duration duration,

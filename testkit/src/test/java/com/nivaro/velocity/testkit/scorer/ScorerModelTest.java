@@ -2,6 +2,7 @@ package com.nivaro.velocity.testkit.scorer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.testkit.workload.KeySpace;
 import com.nivaro.velocity.testkit.workload.TransactionSource;
 import com.nivaro.velocity.testkit.workload.Workload;
@@ -112,7 +113,7 @@ class ScorerModelTest {
                 createEvent(1, 2, NOW, 2, false),
                 createEvent(1, 3, NOW, 4, false),
                 createEvent(1, 99, NOW, 8, false));
-        KeyAnswer.Interval interval = new KeyAnswer.Interval(5, 20);
+        KeyAnswer.Interval interval = new KeyAnswer.Interval(5, 20, null);
 
         assertThat(compareMerchant(events, interval, 1, 1).findViolation()).isEmpty();
         assertThat(compareMerchant(events, interval, 7, 4).findViolation()).isEmpty();
@@ -125,7 +126,8 @@ class ScorerModelTest {
         assertThat(compareMerchant(events, interval, 15, 8).findViolation())
                 .as("sent later")
                 .isPresent();
-        assertThat(compareMerchant(events, new KeyAnswer.Interval(13, 20), 1, 1).findViolation())
+        assertThat(compareMerchant(events, new KeyAnswer.Interval(13, 20, null), 1, 1)
+                        .findViolation())
                 .as("too stale")
                 .isPresent();
         assertThat(compareMerchant(events, null, 3, 2).findViolation())
@@ -134,11 +136,54 @@ class ScorerModelTest {
     }
 
     @Test
+    void refusesASecondaryKeyThatHasItsOwnEvent() {
+        List<ModelEvent> events = List.of(
+                createEvent(0, 1, NOW, 1, false), createEvent(1, 2, NOW, 2, false), createEvent(1, 3, NOW, 4, false));
+        Position ownEvent = new Position(1, 1, 3);
+        KeyAnswer.Interval interval = new KeyAnswer.Interval(5, 20, ownEvent);
+
+        assertThat(compareMerchant(events, interval, 3, 2).findViolation()).isEmpty();
+        assertThat(compareMerchant(events, interval, 7, 4).findViolation()).isPresent();
+        assertThat(compareMerchant(events, new KeyAnswer.Interval(14, 20, ownEvent), 3, 2)
+                        .findViolation())
+                .as("a retry whose staleness would include the event")
+                .isPresent();
+    }
+
+    @Test
+    void computesValuesOutcomesAndLocalKeys() {
+        ScorerModel local = new ScorerModel("""
+                streams:
+                  transactions:
+                    primary_key: account
+                    local_keys: {card: [account, card]}
+                    aggregates:
+                      card:
+                        spread: {function: stddev, field: amount, window: 1h}
+                        open: {function: sum, value: "event.amount - 1", window: 1h, where: "outcome.approved"}
+                        last_time: {function: last, field: time, window: 1h, where: "!outcome.approved"}
+                    decisions: {authorize: {require: [{condition: "aggregates.card.open < 5"}]}}
+                """, "authorize");
+        List<ModelEvent> events = List.of(createEvent(0, 1, NOW - 1, 2, true), createEvent(0, 2, NOW, 8, false));
+        ModelEvent ofOtherCard = new ModelEvent(new ScorerFields(0, 1, 0, 1, 0, "US", NOW), false, 0, 3, 3, 13);
+
+        assertThat(Objects.requireNonNull(local.getKeys().get("card"))
+                        .features()
+                        .values())
+                .extracting(feature -> feature.computeValue(events, NOW))
+                .containsExactly(3.0, 7L, NOW - 1);
+        assertThat(local.isApproved(new ScorerModel.GuardInput(createEvent(0, 3, NOW, 1, false), events, NOW)))
+                .isFalse();
+        assertThat(local.isApproved(new ScorerModel.GuardInput(ofOtherCard, events, NOW)))
+                .isTrue();
+    }
+
+    @Test
     void checksBoundsWhenTooManyEventsAreInFlight() {
         List<ModelEvent> events = IntStream.range(0, 10)
                 .mapToObj(partition -> createEvent(partition, 1, NOW, 1, false))
                 .toList();
-        KeyAnswer.Interval interval = new KeyAnswer.Interval(5, 20);
+        KeyAnswer.Interval interval = new KeyAnswer.Interval(5, 20, null);
 
         assertThat(compareMerchant(events, interval, 10, 1).isExact()).isFalse();
         assertThat(compareMerchant(events, interval, 10, 1).findViolation()).isEmpty();
