@@ -18,6 +18,7 @@
         <include>bin/velocity</include>
         <include>bin/find-jdk</include>
         <include>examples/run</include>
+        <include>examples/feature_scorer.py</include>
       </includes>
     </fileSet>
     <fileSet>
@@ -37,6 +38,7 @@
         <exclude>**/target/**</exclude>
         <exclude>examples/pom.xml</exclude>
         <exclude>examples/run</exclude>
+        <exclude>examples/feature_scorer.py</exclude>
       </excludes>
     </fileSet>
     <fileSet>

@@ -1,7 +1,5 @@
 package com.nivaro.velocity.testkit.load;
 
-import java.util.Collections;
-
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ClusterLayout;
@@ -10,6 +8,7 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.testkit.workload.PaymentsSchema;
 import com.nivaro.velocity.testkit.workload.Workload;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
