@@ -57,6 +57,7 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 | | The answer to a retry | [Retried answers](design/retried-answers.md) |
 | Schema | The stored form | [Compiled schema](design/compiled-schema.md) |
 | | Changes on a live cluster | [Schema changes](design/schema-changes.md) |
+| | Local keys, their state, and reversals before their charge | [Local keys](design/local-keys.md) |
 | | Pending versions and backfills | [Pending schemas](design/pending-schemas.md) |
 | Storage | The log | [Write-ahead log](design/write-ahead-log.md) |
 | | Shorter log entries | [Packed entries](design/packed-entries.md) |

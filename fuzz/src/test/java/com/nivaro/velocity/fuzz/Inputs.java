@@ -18,7 +18,8 @@ public final class Inputs {
                 fields: {card: string, merchant: string, amount: int, online: {type: bool, optional: true}}
                 mutable_fields: {refunded: {type: int, default: 0}}
                 primary_key: card
-                state: {note: {type: string, default: x}}
+                local_keys: {visit: [card, merchant]}
+                state: {note: {type: string, default: x}, visits: {type: int, default: 0, key: visit}}
                 composite_keys: {pair: [card, merchant]}
                 aggregates:
                   card: {count: {function: count, window: 1s}, spend: {function: sum, field: amount, window: 30d}}
@@ -28,6 +29,9 @@ public final class Inputs {
                     cards: {function: count_distinct, field: card, window: 1h, cap: 2}
                     first_merchant: {function: first, field: merchant, window: lifetime}
                     refunded: {function: avg, field: refunded, window: 1m, where: event.amount > 5}
+                  visit:
+                    open: {function: sum, value: event.amount - event.refunded, window: 1m, where: outcome.approved}
+                    last_time: {function: last, field: time, window: 1h}
                 decisions:
                   refund:
                     target: event
@@ -39,6 +43,8 @@ public final class Inputs {
                     require: [{condition: "aggregates.spend + event.amount <= params.limit", reason: over_limit}]
                     update: {note: "state.note + event.merchant"}
                   reset: {target: key, update: {note: "''"}}
+                  visit: {target: key, key: visit, update: {visits: "state.visits + aggregates.visit.open"}}
+                  cancel: {target: event, if_missing: reject_event, update: {visits: "0"}}
             """;
     public static final Schema SCHEMA = Schema.parse(SCHEMA_TEXT, "fuzz");
 

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.MetadataCommand;
+import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.protocol.upgrade.FeatureLevels;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
@@ -19,6 +21,7 @@ import com.nivaro.velocity.server.metadata.ClusterView;
 import com.nivaro.velocity.server.network.peer.NodeHello;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +74,39 @@ final class RollingUpgradeTest {
                 refunds = traffic.waitForRefunds(20);
             }
             traffic.assertConsistent(client, refunds);
+        }
+    }
+
+    @Test
+    void refusesALocalKeyUntilTheUpgradeIsFinalized() throws IOException {
+        cluster.startAllNodes();
+        String text = Files.readString(directory.resolve("schema.yaml")) + """
+                  logins:
+                    fields: {account: string, device: string}
+                    primary_key: account
+                    local_keys: {device: [account, device]}
+                    aggregates: {device: {first_time: {function: first, field: time, window: lifetime}}}
+                """;
+        MetadataCommand change =
+                new MetadataCommand.ApplySchema(1, "next.yaml", new SchemaSource(text, false), Set.of());
+        try (VelocityClient client = cluster.connectClient()) {
+            for (int nodeId : NODE_IDS) {
+                installRelease(nodeId, NEW_RELEASE);
+            }
+            assertThatThrownBy(() -> client.submitMetadataCommand(change, false))
+                    .hasMessageContainingAll("uses local_keys, field: time", "velocity upgrade finalize");
+            finalizeUpgrade(client);
+            client.submitMetadataCommand(change, false);
+            for (int index = 0; index < 12; index++) {
+                long time = client.append(
+                                "logins",
+                                Event.withId("e").with("account", "a" + index).with("device", "d"))
+                        .asOf();
+                assertThat(client.read("logins", "device", "a%s,d".formatted(index))
+                                .aggregates()
+                                .getLong("first_time"))
+                        .isEqualTo(time);
+            }
         }
     }
 

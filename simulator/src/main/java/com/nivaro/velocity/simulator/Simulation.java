@@ -39,6 +39,7 @@ final class Simulation implements AutoCloseable {
     final SimulatedCluster cluster;
     final Scheduler scheduler;
     final Workload workload;
+    final AccountWorkload accounts;
 
     private final SplittableRandom random;
 
@@ -51,6 +52,7 @@ final class Simulation implements AutoCloseable {
         cluster = clients.getCluster();
         scheduler = cluster.getScheduler();
         workload = new Workload(clients, random.split());
+        accounts = new AccountWorkload(clients);
     }
 
     static Result runSeed(long seed, boolean hasMoves, Consumer<String> trace) {
@@ -103,6 +105,9 @@ final class Simulation implements AutoCloseable {
         waitUntil("every move is complete", cluster.getMetadata()::isSettled);
         waitUntil("every write has a definite outcome", clients::isIdle);
         waitUntil("every node serves", cluster::isServing);
+        workload.setCompanionOperation(null);
+        accounts.repeatRefusedRequests();
+        waitUntil("every stored write to an account has an answer", clients::isIdle);
         List<Exchange> exchanges = clients.getHistory().getExchanges();
         int firstReadIndex = exchanges.size();
         Set<Read> keyReads = new LinkedHashSet<>();
@@ -116,6 +121,7 @@ final class Simulation implements AutoCloseable {
         for (Read read : keyReads) {
             clients.listHolders(read).forEach(node -> clients.execute(read, node.getId(), _ -> {}));
         }
+        accounts.readAllKeys();
         waitUntil("every node answers the final reads", clients::isIdle);
         // All zones are up, so one node's wrong clocks excuse no label.
         for (Exchange exchange : exchanges.subList(firstReadIndex, exchanges.size())) {
@@ -183,6 +189,14 @@ final class Simulation implements AutoCloseable {
         if (seed % 5 == 3) {
             // Its own generator leaves the seed's other choices as they are.
             cluster.getFeatureActivation().delayActivation(new SplittableRandom(~seed), durationNanos);
+        } else {
+            // Local keys need the highest feature level.
+            SplittableRandom accountRandom = new SplittableRandom(~seed);
+            workload.setCompanionOperation(() -> {
+                if (accountRandom.nextBoolean()) {
+                    accounts.startOperation(accountRandom);
+                }
+            });
         }
         clients.setDelayProbability(0.03);
         workload.scheduleOperations(100, durationNanos);
@@ -248,6 +262,11 @@ final class Simulation implements AutoCloseable {
                                 && answer.features() != null
                                 && answer.features().merchant() != null)
                         .count());
+        exchanges.stream()
+                .map(Exchange::response)
+                .filter(Response.AccountOutcome.class::isInstance)
+                .forEach(outcome ->
+                        counts.merge("account_outcome_" + ((Response.AccountOutcome) outcome).reason(), 1L, Long::sum));
         counts.put("ownerships", (long) clients.getHistory().getOwnershipCount());
         return new Result(counts, exchanges);
     }

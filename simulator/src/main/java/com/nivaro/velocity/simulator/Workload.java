@@ -34,6 +34,7 @@ final class Workload {
     private final SplittableRandom random;
     private final List<Append> charges = new ArrayList<>();
     private final List<Refund> refunds = new ArrayList<>();
+    private @Nullable Runnable companionOperation;
     private int nextIdentity;
     private @Nullable Position lastPosition;
 
@@ -48,6 +49,11 @@ final class Workload {
         for (int index = 0; index < count; index++) {
             scheduler.schedule(random.nextLong(durationNanos), this::startOperation);
         }
+    }
+
+    /** Sets what starts together with each scheduled operation, and so meets the same faults. */
+    void setCompanionOperation(@Nullable Runnable operation) {
+        companionOperation = operation;
     }
 
     /** Returns a new charge whose time the owner assigns. */
@@ -66,6 +72,9 @@ final class Workload {
     }
 
     private void startOperation() {
+        if (companionOperation != null) {
+            companionOperation.run();
+        }
         int choice = charges.isEmpty() ? 0 : random.nextInt(100);
         if (choice < 35) {
             appendCharge(createRandomCharge());

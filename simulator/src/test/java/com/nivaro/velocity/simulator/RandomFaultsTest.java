@@ -32,6 +32,11 @@ class RandomFaultsTest {
                         "confirmed_disks",
                         "returns_to_previous_machine",
                         "wiped_replica_sets",
+                        "account_outcome_recent_limit",
+                        "account_outcome_card_limit",
+                        "account_outcome_account_limit",
+                        "account_outcome_card_blocked",
+                        "account_outcome_event_not_found",
                         "accepted_data_losses");
     }
 

@@ -12,6 +12,7 @@ import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.ReadResult;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.CompositeKeys;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.SchemaRisk;
@@ -71,6 +72,15 @@ class HashKeyGrantTest {
                     target: append
                     parameters: {holder: {type: string, sensitive: true}}
                     require: [{condition: "params.holder == event.holder", reason: other_holder}]
+              accounts:
+                fields: {account: {type: string, sensitive: true}, card: {type: string, sensitive: true}}
+                primary_key: account
+                local_keys: {card: [account, card]}
+                state: {blocked: {type: bool, default: false, key: card}}
+                aggregates: {card: {count_5m: {function: count, window: 5m}}}
+                decisions:
+                  authorize: {target: append, require: [{condition: "!state.blocked", reason: blocked}]}
+                  block: {target: key, key: card, update: {blocked: "true"}}
               logins:
                 fields: {card: {type: string, sensitive: true}}
                 primary_key: card
@@ -120,6 +130,32 @@ class HashKeyGrantTest {
         assertThat(listStreamsWithKey("admin")).isEmpty();
         assertThat(listStreamsWithKey("monitoring")).isEmpty();
         assertThat(listStreamsWithKey("scorer")).containsExactly(STREAM);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"4929173650817264", "a card, with a comma"})
+    void nodeHashesAndRoutesALocalKey(String card) throws IOException {
+        String key = CompositeKeys.joinValues("owner of " + card, card);
+        Event event = Event.withId("e1").with("account", "owner of " + card).with("card", card);
+        int partition = keyless.append("accounts", event).position().partition();
+        DecisionResult outcome =
+                keyless.decide("accounts", DecisionRequest.of("block", "block" + card.hashCode(), key));
+
+        assertThat(outcome.position().partition()).isEqualTo(partition);
+        assertThat(outcome.key()).matches("hash:[^,]*,hash:[^,]*");
+        for (String value : List.of(key, outcome.key())) {
+            assertThat(keyless.read("accounts", "card", value).aggregates().getLong("count_5m"))
+                    .isOne();
+            assertThat(keyless.readState("accounts", "card", value, ReadOptions.DEFAULTS)
+                            .state())
+                    .containsEntry("blocked", true);
+        }
+        Event next = Event.withId("e2")
+                .with("account", "owner of " + card)
+                .with("card", card)
+                .withDecision("authorize");
+        assertThat(keyless.append("accounts", next).isDeclined()).isTrue();
+        assertNotStored(card);
     }
 
     /** The second value has the form of a hash on the wire. */

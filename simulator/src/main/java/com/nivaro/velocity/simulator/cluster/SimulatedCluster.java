@@ -97,6 +97,52 @@ public final class SimulatedCluster implements AutoCloseable {
                 fields: {card: string}
                 primary_key: card
                 aggregates: {card: {count: {function: count, window: %5$sms}}}
+              accounts:
+                fields: {account: string, card: string, merchant: string, amount: int}
+                mutable_fields: {declined: {type: bool, default: false}, released: {type: int, default: 0}}
+                primary_key: account
+                local_keys: {card: [account, card], card_merchant: [account, card, merchant]}
+                state:
+                  approval_count: {type: int, default: 0}
+                  card_held: {type: int, default: 0, key: card}
+                  card_blocked: {type: bool, default: false, key: card}
+                aggregates:
+                  account:
+                    held: &held {function: sum, value: event.amount - event.released, window: 1h, where: "!event.declined"}
+                    last_time: {function: last, field: time, window: lifetime}
+                  card:
+                    held: *held
+                    recent: {function: sum, value: event.amount - event.released, window: %1$sms, where: outcome.approved}
+                    largest: {function: max, field: amount, window: lifetime, where: outcome.approved}
+                    declining: {function: count_distinct, field: merchant, window: 1h, where: "!outcome.approved"}
+                  card_merchant:
+                    count: {function: count, window: %1$sms}
+                    mean: {function: avg, value: event.amount - event.released, window: 1h, where: outcome.approved}
+                    spread: {function: stddev, value: event.amount - event.released, window: 1h, where: outcome.approved}
+                  merchant:
+                    held: *held
+                    latest: {function: max, field: time, window: lifetime, where: outcome.approved}
+                decisions:
+                  authorize:
+                    target: append
+                    parameters: {card_limit: int, account_limit: int}
+                    require:
+                      - {condition: "state.card_held == aggregates.card.held", reason: inconsistent}
+                      - {condition: "!state.card_blocked", reason: card_blocked}
+                      - {condition: "aggregates.card.recent + event.amount <= params.card_limit", reason: recent_limit}
+                      - {condition: "aggregates.card.held + event.amount <= params.card_limit", reason: card_limit}
+                      - {condition: "aggregates.held + event.amount <= params.account_limit", reason: account_limit}
+                    update: {card_held: "state.card_held + event.amount", approval_count: "state.approval_count + 1"}
+                    on_decline: {declined: "true"}
+                  reverse:
+                    target: event
+                    if_missing: reject_event
+                    parameters: {amount: int}
+                    require:
+                      - {condition: "!event.declined", reason: charge_declined}
+                      - {condition: "params.amount <= event.amount - event.released", reason: exceeds_hold}
+                    update: {released: "event.released + params.amount", card_held: "state.card_held - params.amount"}
+                  block_card: {target: key, key: card, parameters: {blocked: bool}, update: {card_blocked: params.blocked}}
             """.formatted(SHORT_WINDOW_MILLIS, LONG_WINDOW_MILLIS, RESOLUTION_MILLIS, DISTINCT_CAP, RETENTION_MILLIS),
             "simulator");
 

@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The schema as the metadata group holds it. Each version gives three aggregates of both keys, and that of the hard
- * limit, a new condition that is always true. They get new columns and a backfill, and the model of their values stays
+ * The schema as the metadata group holds it. Each version gives three aggregates of both keys, and those of the hard
+ * limits and of local keys, a new condition that is always true. They get new columns and a backfill, and the model of their values stays
  * the same.
  */
 public final class SimulatedSchemas {
@@ -37,6 +37,7 @@ public final class SimulatedSchemas {
                                 "field: refunded, window: lifetime, where: " + condition)
                         .replace("function: min,", "function: min, where: %s,".formatted(condition))
                         .replace("where: event.refunded == 0", "where: event.refunded == 0 && " + condition)
+                        .replace("where: outcome.approved", "where: outcome.approved && " + condition)
                         .replace("!event.declined", "!event.declined && " + condition),
                 switchesAtOnce);
     }

@@ -50,6 +50,9 @@ final class ErrorChecker {
     static boolean isExpectedRefusal(Operation operation, ErrorCode code) {
         return switch (operation) {
             case ExpiringAppend _ -> code == ErrorCode.INVALID_INPUT;
+            case Operation.AccountWrite(AccountRequest.Charge charge) ->
+                code == ErrorCode.EVENT_REJECTED
+                        || (code == ErrorCode.INVALID_INPUT && charge.time() != Operation.Append.NO_TIME);
             case Bind(Refund refund) -> isExpectedRefusal(refund, code);
             case Refund refund when refund.amount() < 1 -> code == ErrorCode.INVALID_INPUT;
             case Refund refund -> refund.isDropped() && code == ErrorCode.UNKNOWN_DECISION;
@@ -85,6 +88,7 @@ final class ErrorChecker {
             case Stored answer -> results.withAnswer(answer.isDuplicate());
             case Bound answer -> results.withAnswer(!answer.isNew());
             case Decided answer -> results.withAnswer(answer.isReplayed());
+            case Response.AccountOutcome answer -> results.withAnswer(answer.isReplayed());
             default -> results;
         });
     }

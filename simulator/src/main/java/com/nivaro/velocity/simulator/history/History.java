@@ -47,6 +47,9 @@ public final class History {
             checkDurability(append.id(), answer.original(), exchange);
         } else if (exchange.operation() instanceof Refund refund && exchange.response() instanceof Decided answer) {
             checkDurability(refund.idempotencyKey(), answer.position(), exchange);
+        } else if (exchange.operation() instanceof Operation.AccountWrite write
+                && exchange.response() instanceof Response.AccountOutcome answer) {
+            checkDurability(write.request().id(), answer.position(), exchange);
         }
     }
 

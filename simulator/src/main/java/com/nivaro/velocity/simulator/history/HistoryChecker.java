@@ -97,6 +97,7 @@ public final class HistoryChecker {
         exchanges.forEach(checker::checkExchange);
         new FeatureSetChecker(checker.model, clocks, checker::getSeenOffset, effectiveAttempts).checkAnswers(exchanges);
         ErrorChecker.checkErrors(exchanges, unansweredAttempts, checker.model);
+        AccountChecker.checkHistory(exchanges);
     }
 
     private static boolean mayHaveApplied(Exchange exchange) {
@@ -117,8 +118,10 @@ public final class HistoryChecker {
                 checkCardValues(exchange, answer.position(), answer.asOf(), answer.aggregates());
             }
             case Decided answer when !answer.isReplayed() -> checkWriteOrder(answer.position(), exchange);
+            case Response.AccountOutcome answer
+            when !answer.isReplayed() -> checkWriteOrder(answer.position(), exchange);
             case ReadAnswer answer -> checkRead((Read) exchange.operation(), answer, exchange);
-            case Bound _, Decided _, Done _, FeedPage _ -> {}
+            case Bound _, Decided _, Done _, FeedPage _, Response.AccountOutcome _, Response.AccountValues _ -> {}
         }
         if (exchange.response() instanceof Answer answer) {
             addSeenPosition(answer.position(), exchange);

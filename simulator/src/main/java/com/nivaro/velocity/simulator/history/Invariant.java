@@ -10,6 +10,8 @@ public enum Invariant {
     P1_ONE_OUTCOME_PER_KEY,
     /** A refund is approved exactly if the charge exists and covers it after all earlier refunds. */
     P1_REFUNDS_WITHIN_CHARGE,
+    /** A decision on an account has the outcome and the state that follow from all earlier ones, so no limit is exceeded. */
+    P1_SERIAL_ACCOUNT_DECISIONS,
     /** At the instant of an acknowledgement, the write has been synced in two zones. */
     P2_DURABLE_IN_TWO_ZONES,
     /** When a move is complete, the remaining replicas have synced every acknowledged write in two zones. */

@@ -100,6 +100,27 @@ public sealed interface Operation {
         }
     }
 
+    /** Writes to the stream {@code accounts}. */
+    record AccountWrite(AccountRequest request) implements Write {
+        @Override
+        public String getRoutingKey() {
+            return request.account();
+        }
+    }
+
+    /** Reads the aggregates of a key of the stream {@code accounts}, given the values of its fields. */
+    record AccountRead(int keyIndex, List<String> values, Bounds bounds) implements Read {
+        public static final int ACCOUNT = 0;
+        public static final int CARD = 1;
+        public static final int CARD_MERCHANT = 2;
+        public static final int MERCHANT = 3;
+
+        @Override
+        public String getRoutingKey() {
+            return values.getFirst();
+        }
+    }
+
     /** Reads a stored charge. */
     record ReadEvent(int id, String card, Bounds bounds) implements Read {
         @Override

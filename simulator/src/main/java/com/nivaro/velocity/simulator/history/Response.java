@@ -117,6 +117,13 @@ public sealed interface Response {
             ReadHeader header, AggregateList aggregates, Map<Integer, Long> sourceOffsets, List<Integer> missingSources)
             implements ReadAnswer, HasAggregates {}
 
+    /** Answers an {@link Operation.AccountWrite}. {@code state} is by field id, and {@code reason} is empty for an approval. */
+    record AccountOutcome(Position position, long time, boolean isReplayed, String reason, Map<Integer, Object> state)
+            implements Answer {}
+
+    /** Answers an {@link Operation.AccountRead}. */
+    record AccountValues(ReadHeader header, List<Optional<?>> values) implements Response {}
+
     /** A charge as a replica stores it. */
     record StoredEvent(long time, Position position, String merchant, long amount, long refunded) {}
 

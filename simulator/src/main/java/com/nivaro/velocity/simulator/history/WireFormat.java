@@ -24,6 +24,8 @@ import com.nivaro.velocity.protocol.frame.RequestHeader;
 import com.nivaro.velocity.protocol.frame.Responses;
 import com.nivaro.velocity.simulator.cluster.SimulatedCluster;
 import com.nivaro.velocity.simulator.history.Operation.AcceptDataLoss;
+import com.nivaro.velocity.simulator.history.Operation.AccountRead;
+import com.nivaro.velocity.simulator.history.Operation.AccountWrite;
 import com.nivaro.velocity.simulator.history.Operation.Append;
 import com.nivaro.velocity.simulator.history.Operation.Bind;
 import com.nivaro.velocity.simulator.history.Operation.Bounds;
@@ -36,6 +38,7 @@ import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
 import com.nivaro.velocity.simulator.history.Operation.ReadEvent;
 import com.nivaro.velocity.simulator.history.Operation.ReadFeed;
 import com.nivaro.velocity.simulator.history.Operation.Refund;
+import com.nivaro.velocity.simulator.history.Response.AccountValues;
 import com.nivaro.velocity.simulator.history.Response.AggregateList;
 import com.nivaro.velocity.simulator.history.Response.Aggregates;
 import com.nivaro.velocity.simulator.history.Response.Appended;
@@ -98,9 +101,11 @@ public final class WireFormat {
     public static byte[] encodeRequest(Operation operation, long requestId, int partition, long timeoutMillis) {
         FrameType type = switch (operation) {
             case Append _, ExcludingAppend _, FeatureAppend _, ExpiringAppend _ -> FrameType.APPEND;
+            case AccountWrite(AccountRequest request) ->
+                request instanceof AccountRequest.Charge ? FrameType.APPEND : FrameType.DECIDE;
             case Bind _ -> FrameType.BIND;
             case Refund _ -> FrameType.DECIDE;
-            case ReadAggregates _ -> FrameType.READ_AGGREGATES;
+            case ReadAggregates _, AccountRead _ -> FrameType.READ_AGGREGATES;
             case ReadEvent _ -> FrameType.READ_EVENT;
             case ReadFeed _ -> FrameType.READ_OUTCOME_FEED;
             case FenceDecisions _ -> FrameType.FENCE_DECISIONS;
@@ -120,6 +125,8 @@ public final class WireFormat {
                 PackedText.write(writer, append.card());
                 AppendBody.writeTime(writer, append.time());
             }
+            case AccountWrite(AccountRequest request) -> AccountWireFormat.writeRequest(request, writer);
+            case AccountRead read -> AccountWireFormat.writeRead(read, writeBounds(read.bounds(), writer));
             case Bind bind -> writeRefund(bind.refund(), writer);
             case Refund refund -> writeRefund(refund, writer);
             case ReadAggregates read -> {
@@ -158,6 +165,9 @@ public final class WireFormat {
                 Appended answer = readAppended(partition, null, reader);
                 yield new Stored(answer.position(), answer.isDuplicate());
             }
+            case AccountWrite(AccountRequest request) -> AccountWireFormat.readOutcome(request, partition, reader);
+            case AccountRead _ ->
+                new AccountValues(readHeader(partition, reader), AccountWireFormat.readValues(reader));
             case Bind _ -> {
                 BindingAnswer answer = BindingAnswer.read(reader, partition);
                 yield new Bound(answer.position(), answer.isNew());
@@ -291,7 +301,7 @@ public final class WireFormat {
                 (Long) Objects.requireNonNull(fields.get(REFUNDED_FIELD)));
     }
 
-    private static Map<Integer, Object> readFields(ByteReader reader) {
+    static Map<Integer, Object> readFields(ByteReader reader) {
         Map<Integer, Object> fields = new HashMap<>();
         while (reader.hasRemaining()) {
             int tag = reader.readVarInt();
