@@ -1,7 +1,48 @@
 # Where the time goes
 
+Each table compares the main job with the least time that its hardware needs, and says what the machines did meanwhile. `benchmarks/profile` gives the shares of a thread's wall time, and `benchmarks/echo` the bare network.
+
 ## The question for separate machines
 
 One machine holds 80 GB for three replicas, so it cannot run the main job at its full size: 200 GB per zone, 40 million cards and 250,000 authorizations/s.
 At that size, on 12 nodes per zone, where does an authorization's time go, which machines are last, and what do a restart, a lost zone and a rebuild cost?
 A test machine has 32 GiB of disk, so 12 nodes per zone is the smallest cluster that holds the state with its log and room for one copy.
+
+## Full size, before the speed work (`71a4b814`)
+
+36 nodes of 4 virtual CPUs and 16 GiB, six generators of 8, 48 partitions, a round trip of 3 ms between zones through tunnels, fsync, no TLS, `wal_size_limit: 2GiB`. One run.
+The state was **182 GB per zone, not 200**: each disk had 24 GiB available, and 200 GB would have come within a few hundred MiB of the nodes' reserve. It held 3.2 billion old events with ids of 64 digits, and a full window.
+The hypervisor stole 3 to 50% of a node's CPU time (median 11%), and the generators' p99.9 send delay was 2.6 to 12 ms. So this run neither holds nor misses 20 ms. No request failed, and no verified answer was wrong.
+
+| Phase | Took | Limit, and how it was counted | Half done | 90% done | Last | Until the 90% | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| Store 3.2 billion events; six generators in a closed loop | 1,363 s, or 2.3 million/s | 244 s: 144 CPUs at the 11 µs that an event costs on one machine | 1,310 s | 1,363 s | 1,363 s | Shards: computing 27 to 62%, sockets 17 to 32%, the rest waiting. The kernel and the tunnels took more CPU than the nodes' code | Slower machines: two generators had 20% and 51% steal when sampled. For the first 6 minutes, more work: the first map gave 12 nodes six replicas and 24 nodes three |
+| One authorization at 250,000/s, 150 s | Typical 12 to 14 ms; **slowest 1% from 56 to 63 ms**; p99.9 122 to 130 ms | 6.7 ms typical: the median of 36 bare echoes over the four hops (6.4 ms) and one fsync (0.3 ms). The echoes' p99 was 10 to 75 ms, and their p99.9 16 to 114 ms | A node's own p99: 30 ms | 70 ms | 100 ms | Shards of the fastest 32 nodes: computing 28%, sending 14%, receiving 9%, disk 0%, waiting for the tick 33%, for a socket 16%. Within these, 26% in the run queue. Log writer: 54% on the disk | Slower machines. The five last had 18 to 50% steal, and a node's p99 correlates with its steal at 0.78 |
+| Zone `c` returns after 120 s; until each of its 12 nodes owns a partition | 58 s | About 6 s: 1 s for a JVM, 2 s to apply 2.5 million missed events at 1 µs each on two shards, and the 3 s for which an owner must keep up | 41 s | 53 s | 58 s | Opening the stores took 6 to 15 s. The rest was not profiled | The two last also had the two slowest openings, 12 and 15 s |
+| Rebuild of an emptied node, 15.8 GB in 4 partitions | 227 s, or 70 MB/s | About 60 s: four connections at the rate of one, if the node's tunnel carries that | 113 s | 227 s | 227 s | One partition at a time, from one source, over one connection. Not profiled | Waiting for the earlier partitions |
+
+The nodes' percentiles are upper bounds of histogram buckets. The nodes used 30 cores, about a tenth of it for the profiler, which is 120 µs per authorization against 31 µs on three nodes: at 7,000/s per node nearly all of it is the cost of iterations and packets.
+
+What this run showed, beyond the table:
+
+- **Ownership moved about 20 times a minute without a fault**, for the whole run, and one partition reached epoch 58. Stalls of a shard hand its partitions over, and they return when the stalls end.
+- **Bounded-stale reads of merchants lagged** 66 ms at the median and 235 ms at p99.9; those of cards 5 and 76 ms. The target is 100 ms.
+- The first map was uneven whenever the partitions were no multiple of three times a zone's nodes. A `rebalance` corrected it in 104 s under the full load. `bfec7571` balances it.
+- The loss of a zone, all 12 nodes at once, left one partition silent for 540 ms.
+
+## One machine, before the speed work (`0ab4acb4`)
+
+32 virtual CPUs with 0.04% steal, three nodes of 7 CPUs and 4 shards, 12 partitions, a round trip of 2 ms, one shared disk, a full window and no older history. One run of each. The three nodes differ by under 6 points in every share, so there is no last machine.
+
+| Rate | Typical; slowest 1%; p99.9 | Limit, and how it was counted | A shard's time | The log writer's time | Why the slowest were slow |
+|---|---|---|---|---|---|
+| 250,000/s, 45 s | 5.3; 7.1; 9.5 ms, at 31 µs of CPU | 2.6 ms: one round trip and one fsync. About 6 µs of CPU: the prototype of the bare path, and its list of omissions | Computing 23%, sending 9%, receiving 5%, **waiting for the tick 62%** | 97% on the disk, of which 10% in the run queue | The worst second had an fsync of 14 ms in the independent probe |
+| 1,000,000/s, 100 s after 300 s | 11; 607; 2,000 ms, at 13.8 µs; **missed**, with 683,000 errors | The same. The disk: 420 MiB/s were written, and it stalls from about 700 | Computing 57%, sending 9%, receiving 5%, waiting for the tick 29% | 93% on the disk | Waiting for the disk, and one stall on the CPU; see below |
+
+At 1,000,000/s the quiet intervals had a median of 6.3 ms and a p99.9 of 12 ms. Three things broke the limit:
+
+1. From second 50 on, about every 35 s, the probe's fsync rose from 2 ms to 20 to 70 ms for several seconds. We had expected no trouble before expiry.
+2. At the first expiry, requests failed for several seconds although the probe's fsync took 1 to 5 ms.
+3. From second 350 on, the file system's discards rose from 40 to 250 MiB/s and took up to 35% of the time. The probe reached 290 ms. The disk still had 23 GB free, so a full disk is not the cause.
+
+So the machines mostly wait at 250,000/s, for ticks, and the work there is in coordination. At 1,000,000/s the tail is the disk's.
