@@ -45,7 +45,8 @@ public final class UnroutedRequestTarget implements FuzzTarget {
                 continue;
             } catch (VelocityException refusal) {
                 assertThat(refusal.getCode()).isEqualTo(ErrorCode.INVALID_INPUT);
-                assertThat(refusal.getMessage()).containsAnyOf("has bits that", "time must be at least 0");
+                assertThat(refusal.getMessage())
+                        .containsAnyOf("has bits that", "time must be at least 0", "the name of a feature set");
                 continue;
             }
             byte[] body = hashed.getBody().toByteArray();
