@@ -140,11 +140,15 @@ public final class AppendBody {
         return featureTimeoutMillis;
     }
 
-    /** Returns null unless {@link #hasFeatures}. {@code array} has the body. */
+    /**
+     * Returns null unless {@link #hasFeatures}. {@code array} has the body. A declared name is ASCII, so any other byte
+     * becomes a question mark, and the name keeps its size when it is encoded again.
+     */
     public @Nullable FeatureRequest createFeatureRequest(byte[] array) {
         return hasFeatures()
                 ? new FeatureRequest(
-                        new String(array, featureSetOffset, featureSetLength, StandardCharsets.UTF_8),
+                        new String(array, featureSetOffset, featureSetLength, StandardCharsets.US_ASCII)
+                                .replace('\uFFFD', '?'),
                         featureTimeoutMillis)
                 : null;
     }
