@@ -30,6 +30,7 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 | | When a node halts | [Halts](design/halts.md) |
 | Loss and restore | Backups and the scrub | [Backup](design/backup.md) |
 | | Copying what a replica has missed | [Catch-up](design/catch-up.md) |
+| | The rates of copies, the scrub and backfills | [Adaptive rates](design/adaptive-rates.md) |
 | | Timelines, tokens and feed cursors | [Lineage](design/lineage.md) |
 | | Detecting a lost token or cursor position | [Epoch history](design/epoch-history.md) |
 | | Lost tokens and cursors after a rollback | [Epoch history](design/epoch-history.md) |
@@ -59,6 +60,7 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 | | Changes on a live cluster | [Schema changes](design/schema-changes.md) |
 | | Local keys, their state, and reversals before their charge | [Local keys](design/local-keys.md) |
 | | Pending versions and backfills | [Pending schemas](design/pending-schemas.md) |
+| | Backfills without lookups | [Backfill](design/backfill.md) |
 | Storage | The log | [Write-ahead log](design/write-ahead-log.md) |
 | | Shorter log entries | [Packed entries](design/packed-entries.md) |
 | | The disk load when events begin to expire | [Expiry stall](design/expiry-stall.md) |

@@ -15,3 +15,4 @@
   on nine shards instead of 18,000.
 - **Open.** The command still failed at `37956842`, beside other work, with 7.1 million events left after 206 s. A full window would need about 150,000 events/s. What remains is one index lookup for each event, in case a decision has
   updated it, with one batch in flight per partition. `BackfillReadsTest` counts those lookups, and is expected to fail.
+- **Closed** by [a backfill without those lookups](../../design/backfill.md).

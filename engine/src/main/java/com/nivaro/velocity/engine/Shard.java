@@ -62,7 +62,7 @@ public final class Shard implements AutoCloseable {
                 config,
                 layoutHolder,
                 new SchemaHolder(host),
-                new BackfillPacer(nowNanos),
+                new BackfillPacer(host, nowNanos),
                 host,
                 messenger,
                 new ClockSampler(config.nodeId(), host, layoutHolder, messenger, random.nextLong()),

@@ -204,7 +204,7 @@ public final class PartitionState implements AutoCloseable {
      * command, and be logged before the next one.
      */
     public @Nullable BackfillBatch findBackfillBatch() {
-        return BackfillBatch.findNextBatch(components.windows(), components.progress());
+        return BackfillBatch.findFirstBatch(components.windows(), components.progress());
     }
 
     public SchemaReadiness getSchemaReadiness() {

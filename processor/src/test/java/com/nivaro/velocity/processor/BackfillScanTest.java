@@ -3,6 +3,8 @@ package com.nivaro.velocity.processor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.processor.apply.BackfillBatch;
+import com.nivaro.velocity.processor.apply.BackfillScan;
+import com.nivaro.velocity.processor.apply.UpdatedEvents;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.SizePrefix;
 import com.nivaro.velocity.processor.schema.Schema;
@@ -97,6 +99,63 @@ class BackfillScanTest {
         replica.completeBackfill(laterTime);
 
         assertThat(append("last", laterTime + 23 * 3_600_000 + 1)).endsWith(eventCountBetween + 2L);
+    }
+
+    @Test
+    void looksUpOnlyUpdatedEventsAndEndsABatchBeforeOneThatWasUpdatedAfterItsScan() {
+        for (int index = 0; index < 600; index++) {
+            append("e" + index, NOW);
+        }
+        replica.applySchema(EXTENDED_SCHEMA, NOW);
+        BackfillBatch first = Objects.requireNonNull(replica.getState().findBackfillBatch());
+        UpdatedEvents updates = Objects.requireNonNull(first.createUpdateFilter());
+        raiseScore(5, updates);
+        replica.takeCheckpoint();
+        List<BackfillBatch> batches = scanBatches(updates);
+        raiseScore(300, updates);
+
+        batches.forEach(batch -> replica.applyWrite(batch, NOW));
+
+        assertThat(batches).map(batch -> batch.getRecordKeys().length).containsExactly(1, 0, 0);
+        assertThat(batches).map(BackfillBatch::isLoggedWhole).containsExactly(true, false, true);
+        scanBatches(updates).forEach(batch -> replica.applyWrite(batch, NOW));
+        assertThat(replica.getState().findBackfillBatch()).isNull();
+        assertThat(append("last", NOW)).endsWith(601L + 2000);
+    }
+
+    @Test
+    void looksUpNoEventForAnAggregateOfImmutableFields() {
+        for (int index = 0; index < 600; index++) {
+            append("e" + index, NOW);
+        }
+        String text = TEMPLATE.formatted("count_1d: {function: count, window: 1d, resolution: 1h}");
+        replica.applySchema(SCHEMA.parseSuccessor(new SchemaSource(text, true), "s.yaml"), NOW);
+        replica.takeCheckpoint();
+        assertThat(Objects.requireNonNull(replica.getState().findBackfillBatch())
+                        .createUpdateFilter())
+                .isNull();
+
+        for (BackfillBatch batch : scanBatches(null)) {
+            assertThat(batch.getRecordKeys()).isEmpty();
+            replica.applyWrite(batch, NOW);
+        }
+
+        assertThat(append("last", NOW)).endsWith(601L);
+    }
+
+    private List<BackfillBatch> scanBatches(UpdatedEvents updates) {
+        var scan = new BackfillScan(
+                Objects.requireNonNull(replica.getState().findBackfillBatch()).withLookupsOf(updates));
+        replica.scanRecords(scan);
+        return scan.getBatches();
+    }
+
+    /** Reports the update as an owner does. */
+    private void raiseScore(int index, UpdatedEvents updates) {
+        byte[] key = listEventKeys()[index];
+        replica.executeWrite(
+                FrameType.DECIDE, requests.encodeDecision("raise", "k" + index, "c", "e" + index, Map.of()), NOW);
+        updates.addRecord(key, Objects.requireNonNull(replica.getState().findRecentRecord(key)));
     }
 
     private byte[][] listEventKeys() {

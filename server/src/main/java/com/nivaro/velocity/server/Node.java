@@ -48,6 +48,7 @@ import com.nivaro.velocity.server.threads.PeriodicTask;
 import com.nivaro.velocity.server.threads.ThreadPinner;
 import com.nivaro.velocity.server.tls.NodeTls;
 import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
+import com.nivaro.velocity.storage.file.AdaptiveRates;
 import com.nivaro.velocity.storage.wal.WriteAheadLog;
 import io.netty.util.NetUtil;
 import io.netty.util.ResourceLeakDetector;
@@ -229,9 +230,11 @@ public final class Node implements AutoCloseable {
         WriteAheadLog log = register(
                 NodeRecovery.restoreStatesAndLog(config, directory.getLogDirectory(), storage, checkpoints, snapshot));
 
-        ResourceMonitor monitor = new ResourceMonitor(config, directory.getStateDirectory(), log);
+        AdaptiveRates rates = storage.getAdaptiveRates();
+        ResourceMonitor monitor = new ResourceMonitor(config, directory.getStateDirectory(), log, rates);
         ScheduledExecutorService scheduler = startPeriodicTasks(monitor, context);
         repeatTask(scheduler, () -> storage.updateSpareFiles(monitor.getUnreservedDiskBytes()), FAST_TASK_INTERVAL);
+        repeatTask(scheduler, () -> rates.endInterval(System.currentTimeMillis()), AdaptiveRates.INTERVAL);
         MetadataThread metadata = new MetadataThread(
                 context, log, new MetadataFile(directory.getMetadataFile()), shards, monitor::getDiskReport);
         monitor.addCounterSource(metadata::addCounters);
@@ -242,11 +245,12 @@ public final class Node implements AutoCloseable {
         monitor.addCounterSource(
                 counters -> context.peerMonitor().addLinkCounters(view.getLayout(), config.nodeId(), counters));
         MetricsRegistry registry = register(new MetricsRegistry());
-        ShardMetrics shardMetrics = new ShardMetrics(registry);
+        ShardMetrics shardMetrics = new ShardMetrics(registry, rates::recordRequest);
         digestMismatchCount = shardMetrics::getDigestMismatchCount;
         LongConsumer syncHistogram = registry.addHistogram(
                 "velocity_fsync_duration_seconds", "Duration of the log's group commits.")::addSample;
-        log.setSyncListener(syncHistogram.andThen(storage.getScheduler()::recordLogWrite));
+        log.setSyncListener(
+                syncHistogram.andThen(storage.getScheduler()::recordLogWrite).andThen(rates::recordLogWrite));
         for (int shardIndex = 0; shardIndex < config.shardCount(); shardIndex++) {
             shards.add(new ShardThread(shardIndex, context, log, monitor, shardMetrics, metadata));
         }
@@ -278,8 +282,7 @@ public final class Node implements AutoCloseable {
         shards.forEach(ShardThread::startThread);
         startPeerMonitor(context.peerMonitor());
         register(new MetadataDiscovery(context, metadata::offerState)).startPolling();
-        monitor.addCounterSource(
-                register(new BackgroundScrub(config, checkpoints.partitions(), storage.getScheduler()))::addCounters);
+        monitor.addCounterSource(register(new BackgroundScrub(config, checkpoints.partitions(), rates))::addCounters);
         monitor.addCounterSource(new StartDamage(log, checkpoints.partitions().values())::addCounters);
         monitor.addCounterSource(transfers::addCounters);
         monitor.addCounterSource(storage::addCounters);

@@ -1,29 +1,27 @@
 package com.nivaro.velocity.server;
 
 import com.nivaro.velocity.client.admin.NodeConditions;
+import com.nivaro.velocity.engine.host.BackgroundWork;
 import com.nivaro.velocity.processor.memory.NativeMemory;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.metadata.DiskReport;
 import com.nivaro.velocity.server.shard.NodeResources;
+import com.nivaro.velocity.storage.file.AdaptiveRates;
 import com.nivaro.velocity.storage.file.DiskReserve;
 import com.nivaro.velocity.storage.wal.WriteAheadLog;
 import com.sun.management.OperatingSystemMXBean;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.HashMap;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,8 +29,6 @@ import org.slf4j.LoggerFactory;
 /** Samples a node's disk and memory in the background, so that shards can consult them without blocking. */
 final class ResourceMonitor implements NodeResources {
     private static final Logger LOGGER = LoggerFactory.getLogger(ResourceMonitor.class);
-
-    private static final Pattern PARTITION_NAME = Pattern.compile("partition-(\\d{1,4})");
 
     /** The room for a repair takes at most the reciprocal of this of the volume. */
     private static final int REPAIR_RESERVE_DIVISOR = 5;
@@ -45,6 +41,8 @@ final class ResourceMonitor implements NodeResources {
     private final NodeConfig config;
     private final List<Consumer<Map<String, Long>>> counterSources = new CopyOnWriteArrayList<>();
     private final Path stateDirectory;
+    private final StateSizes stateSizes;
+    private final Map<BackgroundWork, AdaptiveRates.Rate> ratesByWork = new EnumMap<>(BackgroundWork.class);
     private final WriteAheadLog log;
     private final FileStore disk;
     private final long baseReserveBytes;
@@ -62,10 +60,14 @@ final class ResourceMonitor implements NodeResources {
     private volatile long stateDiskBytes;
     private volatile DiskReport diskReport;
 
-    ResourceMonitor(NodeConfig config, Path stateDirectory, WriteAheadLog log) throws IOException {
+    ResourceMonitor(NodeConfig config, Path stateDirectory, WriteAheadLog log, AdaptiveRates rates) throws IOException {
         this.config = config;
         this.stateDirectory = stateDirectory;
         this.log = log;
+        stateSizes = new StateSizes(stateDirectory);
+        for (BackgroundWork work : BackgroundWork.values()) {
+            ratesByWork.put(work, rates.createRate(work.minRate, work.initialRate, work.maxRate));
+        }
         disk = Files.getFileStore(stateDirectory);
         maxRepairReserveBytes = disk.getTotalSpace() / REPAIR_RESERVE_DIVISOR;
         baseReserveBytes = DiskReserve.computeBytes(disk);
@@ -85,6 +87,11 @@ final class ResourceMonitor implements NodeResources {
     @Override
     public boolean isReserveExhausted() {
         return isReserveExhausted;
+    }
+
+    @Override
+    public double acquireRate(BackgroundWork work, boolean isLimiting) {
+        return Objects.requireNonNull(ratesByWork.get(work)).acquireRate(isLimiting);
     }
 
     /** Recovery holds the pinned entries on the heap. In a shortage, a checkpoint frees memory, log and expired segments. */
@@ -155,34 +162,11 @@ final class ResourceMonitor implements NodeResources {
                 Math.clamp(NativeMemory.getAllocatedBytes() / 2, MIN_PAGE_RESERVE_BYTES, MAX_PAGE_RESERVE_BYTES));
     }
 
-    /** Visits each file once. */
     void measureStateDirectory() {
-        long totalBytes = 0;
-        long largestStoreBytes = 0;
-        Map<Integer, Long> bytesByPartition = new HashMap<>();
-        for (File directory : listFiles(stateDirectory.toFile())) {
-            Matcher name = PARTITION_NAME.matcher(directory.getName());
-            if (!name.matches()) {
-                totalBytes += measureBytes(directory);
-                continue;
-            }
-            long partitionBytes = 0;
-            for (File child : listFiles(directory)) {
-                long childBytes = measureBytes(child);
-                totalBytes += childBytes;
-                boolean isStore = child.getName().matches("store-\\d+");
-                if (isStore) {
-                    largestStoreBytes = Math.max(largestStoreBytes, childBytes);
-                }
-                if (isStore || child.getName().equals("incoming")) {
-                    partitionBytes = Math.max(partitionBytes, childBytes);
-                }
-            }
-            bytesByPartition.put(Integer.valueOf(name.group(1)), partitionBytes);
-        }
-        stateDiskBytes = totalBytes;
-        repairReserveBytes = Math.min(maxRepairReserveBytes, largestStoreBytes);
-        diskReport = createDiskReport(bytesByPartition);
+        StateSizes.Measurement sizes = stateSizes.measureSizes();
+        stateDiskBytes = sizes.totalBytes();
+        repairReserveBytes = Math.min(maxRepairReserveBytes, sizes.largestStoreBytes());
+        diskReport = createDiskReport(sizes.bytesByPartition());
     }
 
     /** Returns the last measurement, whose free space and sizes are of the same moment. */
@@ -201,19 +185,5 @@ final class ResourceMonitor implements NodeResources {
 
     private long getDiskReserveBytes() {
         return baseReserveBytes + repairReserveBytes;
-    }
-
-    private static File[] listFiles(File directory) {
-        return Objects.requireNonNullElse(directory.listFiles(), new File[0]);
-    }
-
-    /** Uses {@link File}, which counts a concurrently deleted file as empty instead of throwing. */
-    private static long measureBytes(File file) {
-        File[] children = file.listFiles();
-        return children == null
-                ? file.length()
-                : Arrays.stream(children)
-                        .mapToLong(ResourceMonitor::measureBytes)
-                        .sum();
     }
 }

@@ -1,37 +1,37 @@
 package com.nivaro.velocity.engine.context;
 
+import com.nivaro.velocity.engine.host.BackgroundWork;
+import com.nivaro.velocity.engine.host.ShardHost;
 import java.util.concurrent.TimeUnit;
 
-/**
- * Limits the backfills of all partitions that one shard owns to 100 batches, and so 25,600 events, per second. A batch
- * passes through the same queues as clients' writes, so its excess duration measures their load, and delays the next.
- */
+/** Limits the backfills of all partitions that one shard owns to the rate of {@link BackgroundWork#BACKFILL}. */
 public final class BackfillPacer {
-    public static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    /** A shard that polls this much later than a step was due loses no rate. */
+    private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    /** A scan, a lookup, an fsync and a round trip between zones can take this long without any queue. */
-    private static final long NORMAL_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private final ShardHost host;
+    private long nextStepNanos;
+    private boolean hasRefused;
 
-    private static final int PAUSE_PER_BATCH_DURATION = 2;
-    private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-    private long nextBatchNanos;
-
-    public BackfillPacer(long nowNanos) {
-        nextBatchNanos = nowNanos;
+    public BackfillPacer(ShardHost host, long nowNanos) {
+        this.host = host;
+        nextStepNanos = nowNanos;
     }
 
-    public long getNextBatchNanos() {
-        return nextBatchNanos;
+    public long getNextStepNanos() {
+        return nextStepNanos;
     }
 
-    public void recordStart(long nowNanos) {
-        nextBatchNanos = nowNanos + INTERVAL_NANOS;
+    /** Returns whether a step may start now. It must then be {@linkplain #chargeEvents charged}. */
+    public boolean isStepDue(long nowNanos) {
+        hasRefused |= nowNanos < nextStepNanos;
+        return nowNanos >= nextStepNanos;
     }
 
-    public void recordCompletion(long startNanos, long nowNanos) {
-        long excessNanos = nowNanos - startNanos - NORMAL_BATCH_NANOS;
-        long pauseNanos = Math.clamp(PAUSE_PER_BATCH_DURATION * excessNanos, 0, MAX_PAUSE_NANOS);
-        nextBatchNanos = Math.max(nextBatchNanos, nowNanos + pauseNanos);
+    public void chargeEvents(long eventCount, long nowNanos) {
+        double eventsPerSecond = host.acquireRate(BackgroundWork.BACKFILL, hasRefused);
+        hasRefused = false;
+        nextStepNanos =
+                Math.max(nextStepNanos, nowNanos - MAX_CREDIT_NANOS) + (long) (eventCount * 1e9 / eventsPerSecond);
     }
 }

@@ -2,6 +2,8 @@ package com.nivaro.velocity.engine.delta;
 
 import com.nivaro.velocity.engine.context.Instants;
 import com.nivaro.velocity.engine.context.PeerMessenger;
+import com.nivaro.velocity.engine.host.BackgroundWork;
+import com.nivaro.velocity.engine.host.ShardHost;
 import com.nivaro.velocity.processor.delta.Outbox;
 import com.nivaro.velocity.protocol.NodeAddress;
 import java.util.ArrayDeque;
@@ -14,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  * the rate, so that a backlog delays neither requests nor other sources.
  */
 final class DeltaFetcher {
-    /** About 300,000 deltas per second, in addition to the traffic that the lagging pairs receive meanwhile. */
-    private static final long NANOS_PER_BYTE = 125;
-
     private static final int MAX_CREDIT_BYTES = 2 * Outbox.BLOCK_BYTES;
     private static final int TYPICAL_DELTA_BYTES = 32;
     private static final int MAX_FULLY_COUNTED_BYTES = 128;
@@ -65,14 +64,17 @@ final class DeltaFetcher {
 
     private final PeerMessenger messenger;
     private final SourceNodes sourceNodes;
+    private final ShardHost host;
     private final ArrayDeque<Lag> shortLags = new ArrayDeque<>();
     private final ArrayDeque<Lag> longLags = new ArrayDeque<>();
     private final ArrayDeque<Attempt> attempts = new ArrayDeque<>();
+    private double nanosPerByte = 1e9 / BackgroundWork.DELTA_FETCH.initialRate;
     private long creditBytes;
     private long reservedBytes;
     private long creditNanos;
 
-    DeltaFetcher(PeerMessenger messenger, SourceNodes sourceNodes, long nowNanos) {
+    DeltaFetcher(PeerMessenger messenger, SourceNodes sourceNodes, ShardHost host, long nowNanos) {
+        this.host = host;
         this.messenger = messenger;
         this.sourceNodes = sourceNodes;
         creditNanos = nowNanos;
@@ -104,7 +106,7 @@ final class DeltaFetcher {
 
     /** Sends the requests that are due, and returns the next deadline. */
     long poll(long nowNanos) {
-        addCredit(Math.max(0, nowNanos - creditNanos) / NANOS_PER_BYTE);
+        addCredit((long) (Math.max(0, nowNanos - creditNanos) / nanosPerByte));
         creditNanos = nowNanos;
         while (!attempts.isEmpty() && attempts.getFirst().retryNanos <= nowNanos) {
             Attempt attempt = attempts.remove();
@@ -119,7 +121,8 @@ final class DeltaFetcher {
         long deadline = Instants.NO_DEADLINE;
         while (!shortLags.isEmpty() || !longLags.isEmpty()) {
             if (creditBytes <= reservedBytes) {
-                deadline = nowNanos + (Outbox.BLOCK_BYTES / 4 + reservedBytes - creditBytes) * NANOS_PER_BYTE;
+                nanosPerByte = 1e9 / host.acquireRate(BackgroundWork.DELTA_FETCH, true);
+                deadline = nowNanos + (long) ((Outbox.BLOCK_BYTES / 4 + reservedBytes - creditBytes) * nanosPerByte);
                 break;
             }
             startAttempt(shortLags.isEmpty() ? longLags.remove() : shortLags.remove(), nowNanos);

@@ -21,7 +21,7 @@ public final class ShardDeltas {
         sourceNodes = new SourceNodes(context);
         publisher = new DeltaPublisher(context, nowNanos);
         subscriber = new DeltaSubscriber(context, proofs, sourceNodes, incarnation, nowNanos);
-        fetcher = new DeltaFetcher(context.messenger(), sourceNodes, nowNanos);
+        fetcher = new DeltaFetcher(context.messenger(), sourceNodes, context.host(), nowNanos);
     }
 
     public SourceProofs getProofs() {

@@ -69,6 +69,11 @@ public interface ShardHost {
         return 0;
     }
 
+    /** Returns the rate for a step of {@code work}. It can rise while it {@code isLimiting}, and falls when requests are slow. */
+    default double acquireRate(BackgroundWork work, boolean isLimiting) {
+        return work.initialRate;
+    }
+
     /** Returns a message while the disk or the memory budget is exhausted, and null otherwise. */
     @Nullable
     String getResourceShortage();

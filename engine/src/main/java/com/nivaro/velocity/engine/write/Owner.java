@@ -240,6 +240,7 @@ public final class Owner {
                 refuseWrite(write, ErrorCode.NO_QUORUM, timeProblem);
             } else if (!tryQueueSuccessor(write)) {
                 fenceCount += write.prepared.addsFence() ? 1 : 0;
+                backfiller.observeWrite(write);
                 proposer.addWrite(write, nowNanos);
             }
         }

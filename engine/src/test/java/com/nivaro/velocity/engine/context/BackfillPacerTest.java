@@ -2,18 +2,34 @@ package com.nivaro.velocity.engine.context;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import com.nivaro.velocity.engine.host.BackgroundWork;
+import com.nivaro.velocity.engine.host.FakeShardHost;
+import org.assertj.core.data.Percentage;
+import org.junit.jupiter.api.Test;
 
 class BackfillPacerTest {
-    @ParameterizedTest
-    @CsvSource({"1, 10", "9, 10", "20, 20", "50, 110", "5000, 6000"})
-    void pausesForTwiceTheExcessDurationOfABatchWithinLimits(long durationMillis, long expectedStartMillis) {
-        BackfillPacer pacer = new BackfillPacer(0);
-        pacer.recordStart(0);
-        pacer.recordCompletion(0, TimeUnit.MILLISECONDS.toNanos(durationMillis));
+    private static final long MILLISECOND = 1_000_000;
 
-        assertThat(pacer.getNextBatchNanos()).isEqualTo(TimeUnit.MILLISECONDS.toNanos(expectedStartMillis));
+    private final BackfillPacer pacer = new BackfillPacer(new FakeShardHost(), 0);
+
+    @Test
+    void keepsTheRateOfItsHostAlthoughItIsPolledOncePerMillisecond() {
+        assertThat(runSteps(0, 1000))
+                .isCloseTo((long) BackgroundWork.BACKFILL.initialRate, Percentage.withPercentage(1));
+    }
+
+    @Test
+    void savesNoRateWhileIdle() {
+        assertThat(runSteps(1000, 1001)).isLessThan(100);
+    }
+
+    private long runSteps(long startMillis, long endMillis) {
+        long eventCount = 0;
+        for (long nowNanos = startMillis * MILLISECOND; nowNanos < endMillis * MILLISECOND; nowNanos += MILLISECOND) {
+            for (; pacer.isStepDue(nowNanos); eventCount += 10) {
+                pacer.chargeEvents(10, nowNanos);
+            }
+        }
+        return eventCount;
     }
 }

@@ -24,7 +24,7 @@ class DeltaStreamTest {
     private final PartitionState source = TestStates.createState(0);
     private final PartitionState destination = TestStates.createState(1);
     private final SourceNodes sourceNodes = new SourceNodes(host.createContext());
-    private final DeltaFetcher fetcher = new DeltaFetcher(host.createMessenger(), sourceNodes, 0);
+    private final DeltaFetcher fetcher = new DeltaFetcher(host.createMessenger(), sourceNodes, host, 0);
     private final DeltaReceiver receiver = new DeltaReceiver(1, 3, destination, new AppliedLog(), () -> true, fetcher);
     private boolean isSteppingTime;
 

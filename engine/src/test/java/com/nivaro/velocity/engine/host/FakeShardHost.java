@@ -56,7 +56,7 @@ public final class FakeShardHost implements ShardHost {
                 CONFIG,
                 layoutHolder,
                 new SchemaHolder(this),
-                new BackfillPacer(0),
+                new BackfillPacer(this, 0),
                 this,
                 messenger,
                 new ClockSampler(1, this, layoutHolder, messenger, 0),

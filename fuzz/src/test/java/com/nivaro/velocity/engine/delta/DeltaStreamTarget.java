@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.engine.context.LayoutHolder;
 import com.nivaro.velocity.engine.context.ShardContext;
+import com.nivaro.velocity.engine.host.ShardConfig;
 import com.nivaro.velocity.fuzz.FuzzTarget;
 import com.nivaro.velocity.fuzz.Inputs;
 import com.nivaro.velocity.processor.PartitionState;
@@ -68,12 +69,14 @@ public final class DeltaStreamTarget implements FuzzTarget {
     @Override
     public void runInput(byte[] input) {
         try (PartitionState state = createState()) {
-            ShardContext context = new ShardContext(null, new LayoutHolder(LAYOUT), null, null, null, null, null, null);
+            var config = new ShardConfig(LAYOUT, 1, 0, 1, 0, null, null);
+            ShardContext context =
+                    new ShardContext(config, new LayoutHolder(LAYOUT), null, null, null, null, null, null);
             SourceProofs proofs = new SourceProofs(1, 0);
             SourceNodes sourceNodes = new SourceNodes(context);
             OpenEntry log = new OpenEntry(new ByteWriter().writeLong(LOG_TIME));
             DeltaReceiver receiver =
-                    new DeltaReceiver(0, 1, state, log, () -> true, new DeltaFetcher(null, sourceNodes, 0));
+                    new DeltaReceiver(0, 1, state, log, () -> true, new DeltaFetcher(null, sourceNodes, null, 0));
             DeltaDestination destination = new DeltaDestination(0, state, proofs);
             destination.receiver = receiver;
             DeltaSubscriber subscriber = new DeltaSubscriber(context, proofs, sourceNodes, 0, 0);

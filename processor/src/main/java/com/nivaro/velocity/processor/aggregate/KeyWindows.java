@@ -167,7 +167,11 @@ public final class KeyWindows implements AutoCloseable {
             return false;
         }
         operands.loadEvent(event);
-        return markedColumns.stream().anyMatch(operands::isInColumn);
+        int column = markedColumns.nextSetBit(0);
+        while (column >= 0 && !operands.isInColumn(column)) {
+            column = markedColumns.nextSetBit(column + 1);
+        }
+        return column >= 0;
     }
 
     /** Returns the kind of input for the loaded correction of a stored event, which some added columns may lack. */

@@ -211,6 +211,14 @@ public final class PartitionWindows implements AutoCloseable {
         }
     }
 
+    /** Returns whether a column of the stream that is being backfilled reads a mutable field. */
+    public boolean backfillsMutableField(int streamId) {
+        return listWindows(streamId).stream()
+                .map(KeyWindows::getColumns)
+                .anyMatch(store -> store.selectColumns(Coverage::isBackfilling).stream()
+                        .anyMatch(index -> store.getColumns().get(index).readsMutableField()));
+    }
+
     /** Returns whether the column counts the events that its running backfill takes, and so knows whether retention has deleted any. */
     public boolean countsBackfilledEvents(Coverage coverage) {
         return coverage.isBackfillingLifetime() && rules.wasActiveAt(coverage.getAddedOffset());

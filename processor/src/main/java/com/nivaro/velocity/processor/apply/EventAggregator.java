@@ -19,6 +19,8 @@ import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * of secondary keys as deltas. It belongs to one version of the schema, and its own fields are only scratch space.
  */
 final class EventAggregator {
+    private static final int MAX_QUEUED_INPUT_COUNT = 32;
+
     private final ApplyProgress progress;
     private final PartitionWindows windows;
     private final WindowInputLog inputLog;
@@ -43,9 +47,11 @@ final class EventAggregator {
     private final AggregatedEvent event;
     private final AggregatedEvent previousEvent;
     private final WindowOperation storedKey = new WindowOperation();
-    private final WindowOperation inputKey = new WindowOperation();
+    private final List<WindowOperation> queuedKeys = new ArrayList<>();
     private final ByteReader reader = new ByteReader();
-    private final ByteWriter input = new ByteWriter();
+    private final ByteWriter queuedInputs = new ByteWriter();
+    private final int[] queuedEnds = new int[MAX_QUEUED_INPUT_COUNT];
+    private int queuedCount;
 
     EventAggregator(StreamDefinition stream, PartitionComponents components) {
         progress = components.progress();
@@ -123,7 +129,7 @@ final class EventAggregator {
         }
     }
 
-    /** Adds a stored event to the columns that {@code lacksEvent} selects. */
+    /** Adds a stored event to the columns that {@code lacksEvent} selects, at the latest in {@link #applyQueuedInputs}. */
     void backfillEvent(byte[] recordKey, EventRecord record, FieldValues values, Predicate<Coverage> lacksEvent) {
         loadStoredKey(recordKey);
         event.wrap(
@@ -135,9 +141,41 @@ final class EventAggregator {
                 windows.getRules().wasActiveAt(record.offset()));
         event.setApproved(record.isApproved());
         for (KeyWindows key : keys) {
-            if (key.loadBackfill(event, lacksEvent) && key.hasKey(event)) {
-                addInput(key, KeyWindows.KIND_BACKFILL);
+            if (!key.loadBackfill(event, lacksEvent) || !key.hasKey(event)) {
+                continue;
             }
+            if (key.getDefinition().isSecondary()) {
+                addDelta(key, KeyWindows.KIND_BACKFILL);
+            } else {
+                queueInput(key, KeyWindows.KIND_BACKFILL);
+            }
+        }
+    }
+
+    /** Announces the keys of all queued inputs before it applies the first, so that their cache misses overlap. */
+    void applyQueuedInputs() {
+        byte[] array = queuedInputs.getArray();
+        for (int index = 0, start = 0; index < queuedCount; start = queuedEnds[index++]) {
+            reader.wrap(array, start, queuedEnds[index] - start).readVarInt();
+            if (index == queuedKeys.size()) {
+                queuedKeys.add(new WindowOperation());
+            }
+            windows.decodeInputKey(reader, queuedKeys.get(index));
+        }
+        long logTime = progress.getLogTime();
+        for (int index = 0, start = 0; index < queuedCount; start = queuedEnds[index++]) {
+            long expiryTime = windows.applyInput(array, queuedEnds[index], queuedKeys.get(index), logTime);
+            inputLog.beginInputs(expiryTime, logTime).writeBytes(array, start, queuedEnds[index] - start);
+        }
+        queuedInputs.clear();
+        queuedCount = 0;
+    }
+
+    private void queueInput(KeyWindows key, int kind) {
+        key.writeInput(kind, event, queuedInputs);
+        queuedEnds[queuedCount++] = queuedInputs.getSize();
+        if (queuedCount == queuedEnds.length) {
+            applyQueuedInputs();
         }
     }
 
@@ -155,12 +193,8 @@ final class EventAggregator {
             addDelta(key, kind);
             return;
         }
-        input.clear();
-        key.writeInput(kind, event, input);
-        reader.wrap(input.getArray(), 0, input.getSize()).readVarInt();
-        windows.decodeInputKey(reader, inputKey);
-        long expiryTime = windows.applyInput(input.getArray(), input.getSize(), inputKey, progress.getLogTime());
-        inputLog.beginInputs(expiryTime, progress.getLogTime()).writeBytes(input.getArray(), 0, input.getSize());
+        queueInput(key, kind);
+        applyQueuedInputs();
     }
 
     /** An event that has expired here still gets a delta, since the destination's log time may be earlier. */

@@ -119,6 +119,7 @@ public final class SchemaApplier {
                             && !coverage.includesEvent(recordKey, event.offset())
                             && event.time() > coverage.getCutoff(logTime));
         }
+        aggregator.applyQueuedInputs();
         ScanPosition end = ScanPosition.read(command);
         long passedEventCount = command.readVarLong();
         if (end.isEnd()) {

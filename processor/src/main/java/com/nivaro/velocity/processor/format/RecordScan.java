@@ -7,6 +7,17 @@ import org.jspecify.annotations.Nullable;
  * first version. It may have expired, and its key may since belong to another event. Used by one thread at a time.
  */
 public interface RecordScan {
+    /** Receives the later versions of events, in the order in which they are stored among the first ones. */
+    interface UpdateVisitor {
+        void visitUpdate(byte[] value);
+
+        /**
+         * Reports first versions, and returns whether to continue. A scan that starts at {@code lastOffset} visits the
+         * updates that this one has not.
+         */
+        boolean passEvents(int eventCount, long lastOffset);
+    }
+
     int getStreamId();
 
     /** Returns the lowest offset to visit. */
@@ -20,6 +31,11 @@ public interface RecordScan {
      * whole records. A group may begin before {@link #getStartOffset}.
      */
     default EventColumns.@Nullable Visitor findColumnVisitor() {
+        return null;
+    }
+
+    /** Returns a visitor that the store must call instead of {@link #visitRecord}, or null. */
+    default @Nullable UpdateVisitor findUpdateVisitor() {
         return null;
     }
 

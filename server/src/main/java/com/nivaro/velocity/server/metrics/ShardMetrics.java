@@ -7,6 +7,7 @@ import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,8 +22,11 @@ public final class ShardMetrics implements ShardObserver {
     private final DurationHistogram checkpoints;
     private final CounterDataPoint fetchedCheckpoints;
     private final Counter digestMismatches;
+    private final LongConsumer appendListener;
 
-    public ShardMetrics(MetricsRegistry registry) {
+    /** {@code appendListener} gets the sampled durations of appends. */
+    public ShardMetrics(MetricsRegistry registry, LongConsumer appendListener) {
+        this.appendListener = appendListener;
         requests = registry.addCounters(
                 "velocity_requests_total", "Requests that reached a shard.", "operation", List.of(Operation.values()));
         latencies = registry.addHistograms(
@@ -49,6 +53,9 @@ public final class ShardMetrics implements ShardObserver {
     @Override
     public void addLatencySample(Operation operation, long latencyNanos, long weight) {
         getLatencies(operation).addSample(latencyNanos, weight);
+        if (operation == Operation.APPEND) {
+            appendListener.accept(latencyNanos);
+        }
     }
 
     @Override

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.shard;
 
+import com.nivaro.velocity.engine.host.BackgroundWork;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,9 @@ public interface NodeResources {
 
     /** Returns how much of the write-ahead log a shard may pin before it must checkpoint. */
     long getPinnedLogLimitBytes();
+
+    /** See {@code ShardHost#acquireRate}. */
+    double acquireRate(BackgroundWork work, boolean isLimiting);
 
     void addCounters(Map<String, Long> counters);
 }

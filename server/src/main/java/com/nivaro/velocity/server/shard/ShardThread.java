@@ -2,6 +2,7 @@ package com.nivaro.velocity.server.shard;
 
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.engine.ShardGauges;
+import com.nivaro.velocity.engine.host.BackgroundWork;
 import com.nivaro.velocity.engine.host.ClientSession;
 import com.nivaro.velocity.engine.host.RecoveredPartition;
 import com.nivaro.velocity.engine.host.ShardConfig;
@@ -370,6 +371,11 @@ public final class ShardThread implements ShardHost {
     @Override
     public FeatureGate getFeatureGate() {
         return context.view();
+    }
+
+    @Override
+    public double acquireRate(BackgroundWork work, boolean isLimiting) {
+        return resources.acquireRate(work, isLimiting);
     }
 
     @Override

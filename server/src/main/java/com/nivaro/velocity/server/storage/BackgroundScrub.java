@@ -3,8 +3,8 @@ package com.nivaro.velocity.server.storage;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.threads.NodeThreads;
 import com.nivaro.velocity.server.threads.PeriodicTask;
+import com.nivaro.velocity.storage.file.AdaptiveRates;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
-import com.nivaro.velocity.storage.file.IoScheduler;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.time.Duration;
@@ -21,8 +21,11 @@ import org.slf4j.LoggerFactory;
 public final class BackgroundScrub implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(BackgroundScrub.class);
 
-    /** Reads 200 GB in under 4 hours. */
-    private static final long BYTES_PER_SECOND = 16L << 20;
+    private static final long MIN_BYTES_PER_SECOND = 4L << 20;
+    private static final long INITIAL_BYTES_PER_SECOND = 16L << 20;
+
+    /** Reads 10 TB in a day. */
+    private static final long MAX_BYTES_PER_SECOND = 128L << 20;
 
     /** A node that restarts daily must be scrubbed too. */
     private static final Duration MAX_FIRST_DELAY = Duration.ofHours(1);
@@ -40,9 +43,9 @@ public final class BackgroundScrub implements AutoCloseable {
             Executors.newScheduledThreadPool(2, NodeThreads.createLowPriorityFactory("scrub"));
 
     /** Starts scrubbing {@code partitions}, which holds the node's current replicas. */
-    public BackgroundScrub(NodeConfig config, Map<Integer, StoredPartition> partitions, IoScheduler scheduler) {
+    public BackgroundScrub(NodeConfig config, Map<Integer, StoredPartition> partitions, AdaptiveRates rates) {
         this.partitions = partitions;
-        pacer = scheduler.createPacer(BYTES_PER_SECOND / 4, BYTES_PER_SECOND);
+        pacer = rates.createPacer(MIN_BYTES_PER_SECOND, INITIAL_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND);
         PeriodicTask.scheduleTask(
                 threads,
                 () -> scrubReplicas(this::clearDeviceErrors),

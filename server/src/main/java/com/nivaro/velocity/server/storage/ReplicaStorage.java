@@ -190,7 +190,7 @@ public final class ReplicaStorage implements PartitionStorage {
 
     @Override
     public void scanRecords(RecordScan scan, Consumer<Boolean> callback) {
-        threads.lookupPool.execute(() -> {
+        threads.scanPool.execute(() -> {
             boolean isComplete = tryRun(Work.LOOKUP, () -> stored.store().scanRecords(scan));
             if (!isComplete && hasDamage()) {
                 // A damaged owner hands over its backfill. Clearing the damage verifies all that the scan has read.

@@ -12,6 +12,7 @@ public final class StorageThreads implements AutoCloseable {
 
     private static final int CHECKPOINT_THREAD_COUNT = 2;
     private static final int MERGE_THREAD_COUNT = 2;
+    private static final int SCAN_THREAD_COUNT = 2;
     /** {@link CheckpointTransfers} uses all of them only for copies that writes wait for. */
     private static final int FETCH_THREAD_COUNT = 8;
 
@@ -32,6 +33,9 @@ public final class StorageThreads implements AutoCloseable {
     /** Merges indexes and compacts key state. */
     final ExecutorService mergePool;
 
+    /** Reads the events of backfills. */
+    final ExecutorService scanPool;
+
     private volatile boolean closing;
 
     /** The engine bounds the tasks of each partition, and the queues are sized accordingly. */
@@ -50,6 +54,8 @@ public final class StorageThreads implements AutoCloseable {
                 NodeThreads.createLowPriorityFactory("restore"), RESTORE_THREAD_COUNT, queueCapacity);
         sendPool =
                 NodeThreads.createPool(NodeThreads.createLowPriorityFactory("send"), SEND_THREAD_COUNT, queueCapacity);
+        scanPool = NodeThreads.createPool(
+                NodeThreads.createLowPriorityFactory("scan"), SCAN_THREAD_COUNT, 2 * queueCapacity);
         mergePool = NodeThreads.createPool(
                 NodeThreads.createLowPriorityFactory("merge"), MERGE_THREAD_COUNT, queueCapacity);
     }
@@ -62,7 +68,7 @@ public final class StorageThreads implements AutoCloseable {
     @Override
     public void close() {
         closing = true;
-        List<ExecutorService> pools = List.of(lookupPool, checkpointPool, fetchPool, sendPool);
+        List<ExecutorService> pools = List.of(scanPool, lookupPool, checkpointPool, fetchPool, sendPool);
         pools.forEach(ExecutorService::shutdownNow);
         pools.forEach(ExecutorService::close);
         // Last, because checkpoints and fetches submit to them.

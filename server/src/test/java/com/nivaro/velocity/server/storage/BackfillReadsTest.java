@@ -2,7 +2,6 @@ package com.nivaro.velocity.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.MetadataCommand;
@@ -17,13 +16,12 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Shows why a backfill is slower than the appends that it covers, without measuring time. */
+/** A lookup of each event would make a backfill slower than the appends that it covers. */
 @Tag("extended")
 final class BackfillReadsTest {
     private static final int EVENT_COUNT = 1000;
 
     @Test
-    @ExpectedToFail(message = "index lookups of the backfill")
     void looksUpFewEventsIfNoDecisionHasUpdatedAny(@TempDir Path directory) throws Exception {
         try (var cluster = new InProcessCluster(directory, "")) {
             cluster.startAllNodes();

@@ -10,6 +10,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -65,9 +66,21 @@ record StoredCheckpoint(
 
     void scanRecords(RecordScan scan) {
         for (Event event : firstVersionsByOffset.tailMap(scan.getStartOffset()).values()) {
-            if (event.streamId == scan.getStreamId() && !scan.visitRecord(event.key, event.value)) {
+            if (event.streamId == scan.getStreamId() && !visitEvent(event, scan)) {
                 return;
             }
         }
+    }
+
+    /** Only the newest version of a key is kept, so an event whose id is reused counts as updated. */
+    private boolean visitEvent(Event event, RecordScan scan) {
+        RecordScan.UpdateVisitor updateVisitor = scan.findUpdateVisitor();
+        if (updateVisitor == null) {
+            return scan.visitRecord(event.key, event.value);
+        }
+        if (!Arrays.equals(records.get(ByteBuffer.wrap(event.key)), event.value)) {
+            updateVisitor.visitUpdate(event.value);
+        }
+        return updateVisitor.passEvents(1, EventRecord.decode(event.value).offset());
     }
 }

@@ -8,7 +8,7 @@ import java.util.function.BooleanSupplier;
  *
  * @param partitionCount that of the cluster
  * @param writeBytesPerSecond the highest pace of checkpoints, and separately of loading filters and deleting files; merges get half of it
- * @param transferBytesPerSecond the highest pace of all checkpoint transfers together
+ * @param transferBytesPerSecond the highest pace of all transfers and backups together
  */
 public record CheckpointOptions(
         int partitionCount, HistoryOptions history, long writeBytesPerSecond, long transferBytesPerSecond) {
@@ -21,7 +21,7 @@ public record CheckpointOptions(
                 partitionCount,
                 HistoryOptions.createDefault(dictionaryBytes).withMemoryShortage(isMemoryShort),
                 256L << 20,
-                512L << 20);
+                1L << 30);
     }
 
     /** For stores outside a running node, whose I/O delays no request. */

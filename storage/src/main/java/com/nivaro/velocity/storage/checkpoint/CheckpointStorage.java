@@ -1,6 +1,7 @@
 package com.nivaro.velocity.storage.checkpoint;
 
 import com.nivaro.velocity.protocol.MonotonicClock;
+import com.nivaro.velocity.storage.file.AdaptiveRates;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.IoErrorKind;
@@ -38,6 +39,7 @@ public final class CheckpointStorage implements AutoCloseable {
     private final int partitionCount;
     private final DeferredFileDeleter fileDeleter;
     private final IoScheduler scheduler = new IoScheduler(MonotonicClock::nanoTime);
+    private final AdaptiveRates adaptiveRates = new AdaptiveRates();
     private final Pacer filterPacer;
     private final StoreContext context;
     private final Map<Integer, PartitionStore> stores = new ConcurrentHashMap<>();
@@ -76,7 +78,7 @@ public final class CheckpointStorage implements AutoCloseable {
                 history,
                 options,
                 writePacer,
-                scheduler.createPacer(transferRate / 8, transferRate),
+                adaptiveRates.createPacer(transferRate / 16, transferRate / 4, transferRate),
                 fileDeleter,
                 random);
     }
@@ -142,6 +144,10 @@ public final class CheckpointStorage implements AutoCloseable {
 
     public IoScheduler getScheduler() {
         return scheduler;
+    }
+
+    public AdaptiveRates getAdaptiveRates() {
+        return adaptiveRates;
     }
 
     /** Returns the filters of all stores. Its budget is 0 until it is set. */

@@ -44,7 +44,8 @@ final class FileReceiver {
         this.own = own;
         this.stream = stream;
         this.reserveBytes = reserveBytes;
-        this.pacer = pacer;
+        // A file is written, and read again to verify it.
+        this.pacer = pacer.createMultiPassView(2);
         if (own != null) {
             for (Offer offer : Offer.listOffers(own)) {
                 if (own.immutableNames().contains(offer.getName())
@@ -108,7 +109,7 @@ final class FileReceiver {
                 if (manifest != null) {
                     Set<String> names =
                             unverifiedOffers.stream().map(Offer::getName).collect(Collectors.toSet());
-                    FileVerifier.verifyContent(directory, manifest, names::contains, new Pacer(Long.MAX_VALUE));
+                    FileVerifier.verifyContent(directory, manifest, names::contains, pacer);
                     incoming.markVerified(unverifiedOffers);
                     unverifiedOffers.clear();
                 }

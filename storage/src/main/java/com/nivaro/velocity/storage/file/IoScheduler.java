@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
- * Paces all background I/O of a node by the latency of its log writes. Each kind of work has a range of rates. A slow log
+ * Paces the background I/O that a node cannot postpone by the latency of its log writes. Each kind of work has a range of rates. A slow log
  * write halves the share of that range which is granted, and the share then recovers steadily, so background work takes
  * what the disk can spare. Measurements: {@code journal/design/background-io.md}.
  */
@@ -36,7 +36,7 @@ public final class IoScheduler {
 
     /** Returns a pacer that keeps {@code minBytesPerSecond} even on a congested disk, so that its work always ends. */
     public Pacer createPacer(long minBytesPerSecond, long maxBytesPerSecond) {
-        return new Pacer(() -> minBytesPerSecond + getShare() * (maxBytesPerSecond - minBytesPerSecond));
+        return new Pacer(_ -> minBytesPerSecond + getShare() * (maxBytesPerSecond - minBytesPerSecond));
     }
 
     /** Called by the log's writer thread alone. */

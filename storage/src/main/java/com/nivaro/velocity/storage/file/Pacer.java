@@ -4,23 +4,28 @@ import com.nivaro.velocity.protocol.MonotonicClock;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
-import java.util.function.DoubleSupplier;
 
 /** Limits the combined byte rate of its callers. Idle time earns at most one step of credit. Thread-safe. */
 public class Pacer {
     /** Background work paces itself, and syncs cached writes, after at most this many bytes, which keeps the WAL's fsync fast. */
     public static final int STEP_BYTES = 1 << 20;
 
-    private final DoubleSupplier bytesPerSecond;
+    /** Gives the rate for each step. */
+    interface RateSource {
+        /** {@code isLimiting} tells whether the step has to wait. */
+        double getBytesPerSecond(boolean isLimiting);
+    }
+
+    private final RateSource rate;
     private long nextNanos = MonotonicClock.nanoTime();
     private long acquiredBytes;
 
     public Pacer(long bytesPerSecond) {
-        this(() -> bytesPerSecond);
+        this(_ -> bytesPerSecond);
     }
 
-    Pacer(DoubleSupplier bytesPerSecond) {
-        this.bytesPerSecond = bytesPerSecond;
+    Pacer(RateSource rate) {
+        this.rate = rate;
     }
 
     /** Waits until the bytes of earlier calls have used up their time, and charges {@code byteCount} to later ones. */
@@ -46,6 +51,17 @@ public class Pacer {
         };
     }
 
+    /** Returns a pacer that shares this one's rate, for work that handles each byte {@code passCount} times. */
+    public Pacer createMultiPassView(int passCount) {
+        Pacer shared = this;
+        return new Pacer(Long.MAX_VALUE) {
+            @Override
+            public void acquireBytes(long byteCount) throws InterruptedIOException {
+                shared.acquireBytes(byteCount / passCount);
+            }
+        };
+    }
+
     public synchronized long getAcquiredBytes() {
         return acquiredBytes;
     }
@@ -54,7 +70,7 @@ public class Pacer {
         acquiredBytes += byteCount;
         long nowNanos = MonotonicClock.nanoTime();
         long delayNanos = Math.max(0, nextNanos - nowNanos);
-        nextNanos = nowNanos + delayNanos + (long) (byteCount * 1e9 / bytesPerSecond.getAsDouble());
+        nextNanos = nowNanos + delayNanos + (long) (byteCount * 1e9 / rate.getBytesPerSecond(delayNanos > 0));
         return delayNanos;
     }
 }

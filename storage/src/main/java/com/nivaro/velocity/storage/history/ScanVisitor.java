@@ -32,6 +32,11 @@ record ScanVisitor(RecordScan scan) implements RecordVisitor {
         return visitor == null ? null : columns -> callScan(() -> visitor.visitColumns(columns));
     }
 
+    @Override
+    public RecordScan.@Nullable UpdateVisitor findUpdateVisitor() {
+        return scan.findUpdateVisitor();
+    }
+
     private boolean passRecord(BiPredicate<byte[], byte[]> visitor, byte[] array, int keyLength, int valueLength) {
         return callScan(() -> visitor.test(
                 Arrays.copyOf(array, keyLength), Arrays.copyOfRange(array, keyLength, keyLength + valueLength)));

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.storage.history.segment;
 
 import com.nivaro.velocity.processor.format.EventColumns;
+import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
@@ -56,6 +57,10 @@ final class RecordReader {
             firstPage = BlockSearch.findBlock(context.blocks(), segment.file(), range, fromOffset, Block::sortKey)
                     .pageIndex();
         }
+        RecordScan.UpdateVisitor updateVisitor = visitor.findUpdateVisitor();
+        if (updateVisitor != null) {
+            return scanUpdates(segment, firstPage, updateVisitor);
+        }
         EventColumns.Visitor columnVisitor = visitor.findColumnVisitor();
         EventColumns columns = new EventColumns(columnVisitor == null ? 0 : RowBuffer.MAX_ROW_COUNT);
         return visitGroups(segment, firstPage, StoreContext.UNLIMITED, (address, group) -> {
@@ -78,6 +83,20 @@ final class RecordReader {
                         progressListener.accept(offset + 1);
                     }
                 }
+            }
+            return true;
+        });
+    }
+
+    private boolean scanUpdates(Segment segment, int firstPage, RecordScan.UpdateVisitor visitor) throws IOException {
+        return visitGroups(segment, firstPage, StoreContext.UNLIMITED, (_, group) -> {
+            if (group.hasFirstVersions()) {
+                return visitor.passEvents(group.getRowCount(), group.getOffset(group.getRowCount() - 1));
+            }
+            for (int row = 0; row < group.getRowCount(); row++) {
+                record.clear();
+                group.writeValue(row, false, record);
+                visitor.visitUpdate(record.toByteArray());
             }
             return true;
         });

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.storage.history.segment;
 
 import com.nivaro.velocity.processor.format.EventColumns;
+import com.nivaro.velocity.processor.format.RecordScan;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,11 @@ public interface RecordVisitor {
     /** See {@code RecordScan#visitRedactedRecord}. */
     default boolean visitRedactedRecord(long address, byte[] array, int keyLength, int valueLength) throws IOException {
         return visitRecord(address, array, keyLength, valueLength);
+    }
+
+    /** See {@code RecordScan#findUpdateVisitor}. Only a scan of events asks. */
+    default RecordScan.@Nullable UpdateVisitor findUpdateVisitor() {
+        return null;
     }
 
     /** See {@code RecordScan#findColumnVisitor}. Only a scan of events asks. */
