@@ -4,6 +4,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.LittleEndian;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.codec.VarWords;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,29 @@ public final class FrameBuffer {
         }
         readOffset += Integer.BYTES + length;
         return frame.wrap(bytes.getArray(), readOffset - length, length);
+    }
+
+    /**
+     * Stores the request ids of the responses among the next {@code ids.length} complete frames, and returns their number.
+     * The result is only a hint: it ends at a very short frame, and an id of over 56 bits is wrong. It invalidates the last frame.
+     */
+    public int peekResponseIds(long[] ids) {
+        byte[] array = bytes.getArray();
+        int count = 0;
+        int offset = readOffset + Integer.BYTES;
+        for (int index = 0; index < ids.length && offset < bytes.getSize(); index++) {
+            int length = LittleEndian.getInt(array, offset - Integer.BYTES);
+            if (length <= Long.BYTES || length > bytes.getSize() - offset) {
+                break;
+            }
+            long word = LittleEndian.getLong(array, offset + 1);
+            long endBits = ~word & VarWords.CONTINUATION_BITS;
+            if (FrameType.RESPONSE.isTypeOf(frame.wrap(array, offset, length))) {
+                ids[count++] = VarWords.joinGroups(word & (endBits ^ (endBits - 1)));
+            }
+            offset += length + Integer.BYTES;
+        }
+        return count;
     }
 
     /** Returns whether the unread bytes start with the type and major version of a TLS handshake record. */

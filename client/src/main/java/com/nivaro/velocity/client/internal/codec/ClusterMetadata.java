@@ -73,7 +73,8 @@ public final class ClusterMetadata {
         encodingSchema = newSchema;
         Map<String, StreamCodec> codecs = new LinkedHashMap<>(streams);
         for (SchemaDescriptor.Stream stream : newSchema.streams()) {
-            codecs.computeIfAbsent(stream.name(), name -> new StreamCodec(codecs.size(), stream, getHasher(name)))
+            codecs.computeIfAbsent(
+                            stream.name().intern(), name -> new StreamCodec(codecs.size(), stream, getHasher(name)))
                     .setDescriptor(stream);
         }
         streams = codecs;

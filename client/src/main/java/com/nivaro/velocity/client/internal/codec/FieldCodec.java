@@ -48,7 +48,8 @@ public final class FieldCodec {
         primaryKeyId = keys.isEmpty() ? -1 : keys.get(0).fieldId();
         for (int id = 0; id < labels.length; id++) {
             labels[id] = "%s '%s'".formatted(description, fields.get(id).name());
-            idsByName.put(fields.get(id).name(), id);
+            // Callers usually pass literals, which then match without a comparison of their characters.
+            idsByName.put(fields.get(id).name().intern(), id);
         }
         for (SchemaDescriptor.Key key : keys) {
             key.fieldIds().forEach(fieldId -> isKey[fieldId] |= key.limitsValues());

@@ -353,7 +353,10 @@ public final class Connection {
     private final class SocketHandler extends ChannelInboundHandlerAdapter {
         private static final int MAX_FRAME_BYTES = 64 * 1024 * 1024;
 
+        private static final int PREFETCH_COUNT = 64;
+
         private final FrameBuffer frames = new FrameBuffer();
+        private final long[] responseIds = new long[PREFETCH_COUNT];
 
         @Override
         public void channelRead(ChannelHandlerContext context, Object message) {
@@ -364,7 +367,10 @@ public final class Connection {
                 ReferenceCountUtil.release(message);
             }
             long arrivalNanos = MonotonicClock.nanoTime();
-            while (context.channel().equals(channel)) {
+            for (int frameCount = 0; context.channel().equals(channel); frameCount++) {
+                if (frameCount % PREFETCH_COUNT == 0) {
+                    listener.prefetchRequests(responseIds, frames.peekResponseIds(responseIds));
+                }
                 probing = false;
                 silentCheckCount = 0;
                 ByteReader frame = frames.pollFrame(MAX_FRAME_BYTES);

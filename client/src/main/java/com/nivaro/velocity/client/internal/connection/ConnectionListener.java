@@ -22,6 +22,9 @@ public interface ConnectionListener {
     /** {@code connection} has buffered output. */
     void requestFlush(Connection connection);
 
+    /** Announces that the responses to the first {@code count} of {@code ids} follow. */
+    void prefetchRequests(long[] ids, int count);
+
     void onResponse(Connection connection, ByteReader response);
 
     /** A node has reported that this machine's wall clock differs from cluster time by {@code differenceMillis}, which is not 0. */

@@ -271,6 +271,11 @@ public final class ConnectionPool implements ConnectionListener {
     }
 
     @Override
+    public void prefetchRequests(long[] ids, int count) {
+        dispatcher.prefetchRequests(ids, count);
+    }
+
+    @Override
     public void onResponse(Connection connection, ByteReader response) {
         dispatcher.onResponse(connection, response);
     }

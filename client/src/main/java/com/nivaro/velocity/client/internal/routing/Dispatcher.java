@@ -126,6 +126,10 @@ public final class Dispatcher {
         }
     }
 
+    void prefetchRequests(long[] ids, int count) {
+        table.prefetchRequests(ids, count);
+    }
+
     void onResponse(Connection connection, ByteReader response) {
         Request<?> request = table.find(response.readVarLong());
         int index = request == null ? Request.NONE : request.findPendingIndex(connection);

@@ -105,15 +105,8 @@ public final class Request<T> extends ClientFuture<T> {
     /** False for the client's own requests, which no caller has submitted. */
     boolean isCountedInFlight = true;
 
-    // The intrusive list of RequestTable.
-    int bucketIndex = NONE;
+    /** When the {@link RequestTable} visits it next. */
     long wakeNanos;
-
-    @Nullable
-    Request<?> previousInBucket;
-
-    @Nullable
-    Request<?> nextInBucket;
 
     public Request(Kind kind, FrameType type, int partition, ByteWriter body, long deadlineNanos, Decoder<T> decoder) {
         this.kind = kind;
