@@ -15,6 +15,7 @@ import com.nivaro.velocity.processor.feature.FeatureRequestParser;
 import com.nivaro.velocity.processor.feature.SecondaryKeyValues;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.StateDigest;
+import com.nivaro.velocity.processor.packing.PackedChunks;
 import com.nivaro.velocity.processor.record.RecordGeneration;
 import com.nivaro.velocity.processor.request.DecisionAvailability;
 import com.nivaro.velocity.processor.request.DeltaEstimator;
@@ -92,7 +93,8 @@ public final class PartitionState implements AutoCloseable {
     }
 
     /** Restores the window inputs of one chunk of the restored checkpoint or of an earlier one. */
-    public void replayWindowChunk(byte[] chunk) {
+    public void replayWindowChunk(byte[] storedChunk) {
+        byte[] chunk = PackedChunks.unpackChunk(storedChunk);
         if (!components.windows().tryRestoreChunk(chunk, getLogTime())) {
             applier.replayInputs(WindowInputLog.openChunk(chunk));
         }
@@ -374,7 +376,8 @@ public final class PartitionState implements AutoCloseable {
         List<byte[]> windowChunks = components.inputLog().freezeChunks();
         return new CheckpointCut(
                 records,
-                windowChunks,
+                // The log has shown that feature level 3 is active.
+                getLineage().getEpochs().isRecording() ? new PackedChunks(windowChunks) : windowChunks,
                 windowExpiryTime,
                 components.windows().beginCheckpoint(getLogTime()),
                 metadata.captureState(components),

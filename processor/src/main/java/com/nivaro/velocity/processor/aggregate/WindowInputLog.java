@@ -24,7 +24,10 @@ public final class WindowInputLog implements AutoCloseable {
     /** Likewise for the {@code var} number of a pass of {@link WindowSnapshots}. */
     static final int PASS_START_CHUNK = 6;
 
-    private static final int VERSION = 3;
+    /** The first byte of a chunk of {@code PackedChunks}. */
+    public static final int PACKED_CHUNK = 7;
+
+    public static final int VERSION = 3;
     private static final byte[] CHUNK_HEADER = {VERSION};
 
     /** The format of release 0.1.0, which has no base times. */

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.packing;
 
+import com.nivaro.velocity.processor.aggregate.WindowInputLog;
 import com.nivaro.velocity.processor.delta.DeltaRun;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.protocol.PackedText;
@@ -42,17 +43,10 @@ public final class EntryPacker {
 
     /** Returns the bytes of {@code payload} before {@code offset}, and then its entry, which is packed if that shortens it. */
     public byte[] packEntry(ByteWriter payload, int offset) {
-        int end = payload.getSize();
-        if (end - offset < MIN_ENTRY_BYTES || end - offset > EntryUnpacker.MAX_ENTRY_BYTES) {
+        if (!tryBeginOutput(payload, offset)) {
             return payload.toByteArray();
         }
-        payload.truncate(payload.reserveBytes(RowTemplate.PADDING_BYTES));
-        array = payload.getArray();
-        coveredEnd = offset;
-        Arrays.fill(isTemplateWritten, false);
-        output.clear();
-        output.writeBytes(array, 0, offset).writeInt(end - offset).writeInt(EntryUnpacker.MARKER);
-        commands.wrap(array, offset, end - offset).readLong();
+        commands.wrap(array, offset, payload.getSize() - offset).readLong();
         while (commands.hasRemaining()) {
             int commandStart = commands.getOffset();
             CommandType type = CommandType.read(commands);
@@ -63,21 +57,56 @@ public final class EntryPacker {
                 addDeltas(runs.wrap(array, bodyStart, commands.getOffset() - bodyStart));
             }
         }
-        if (coveredEnd < end) {
-            writePlainBytes(end).writeByte(0);
+        return finishOutput(payload);
+    }
+
+    /** Like {@link #packEntry}, for a chunk of a {@link WindowInputLog}, whose inputs follow its byte at {@code offset}. */
+    byte[] packInputs(ByteWriter payload, int offset) {
+        if (!tryBeginOutput(payload, offset)) {
+            return payload.toByteArray();
+        }
+        addInputs(offset + 1, payload.getSize());
+        return finishOutput(payload);
+    }
+
+    private boolean tryBeginOutput(ByteWriter payload, int offset) {
+        int length = payload.getSize() - offset;
+        if (length < MIN_ENTRY_BYTES || length > EntryUnpacker.MAX_ENTRY_BYTES) {
+            return false;
+        }
+        payload.truncate(payload.reserveBytes(RowTemplate.PADDING_BYTES));
+        array = payload.getArray();
+        coveredEnd = offset;
+        Arrays.fill(isTemplateWritten, false);
+        output.clear();
+        output.writeBytes(array, 0, offset).writeInt(length).writeInt(EntryUnpacker.MARKER);
+        return true;
+    }
+
+    private byte[] finishOutput(ByteWriter payload) {
+        if (coveredEnd < payload.getSize()) {
+            writePlainBytes(payload.getSize()).writeByte(0);
         }
         output.writeLong(0);
-        return (output.getSize() < end ? output : payload).toByteArray();
+        return (output.getSize() < payload.getSize() ? output : payload).toByteArray();
     }
 
     private void addDeltas(ByteReader body) {
         body.readVarLong();
         while (body.hasRemaining()) {
             int deltaBytes = run.read(body).getDeltaBytes();
-            int end = body.getOffset();
-            for (int start = end - deltaBytes; start < end; ) {
-                int length = row.wrap(array, start, end - start).readVarInt();
-                int bodyStart = row.skipBytes(length);
+            addInputs(body.getOffset() - deltaBytes, body.getOffset());
+        }
+    }
+
+    private void addInputs(int firstStart, int end) {
+        for (int start = firstStart; start < end; ) {
+            int length = row.wrap(array, start, end - start).readVarInt();
+            int bodyStart = row.skipBytes(length);
+            if (length == WindowInputLog.BASE_TIME_MARK) {
+                row.readVarLong();
+                start = row.getOffset();
+            } else {
                 addRow(DELTAS, start, bodyStart, bodyStart + length);
                 start = bodyStart + length;
             }

@@ -3,6 +3,7 @@ package com.nivaro.velocity.processor.packing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.processor.aggregate.WindowInputLog;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.SizePrefix;
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -11,6 +12,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import net.jqwik.api.ForAll;
@@ -49,6 +51,24 @@ class EntryPackerTest {
         }
 
         assertThat(entry.getSize() - packAndCompare(entry).length).isGreaterThan(100 * 11);
+    }
+
+    @Test
+    void packsTheChunksOfWindowInputs() {
+        var random = new SplittableRandom(1);
+        ByteWriter inputs = new ByteWriter().writeByte(WindowInputLog.VERSION);
+        for (int index = 0; index < 1000; index++) {
+            if (index % 50 == 0) {
+                inputs.writeByte(WindowInputLog.BASE_TIME_MARK).writeVarLong(1_700_000_000_000L + index);
+            }
+            writeDelta(index < 900 ? 0 : 0.3, random, inputs);
+        }
+        List<byte[]> chunks = List.of(inputs.toByteArray(), new byte[] {WindowInputLog.VERSION}, new byte[1000]);
+
+        List<byte[]> packed = List.copyOf(new PackedChunks(chunks));
+
+        assertThat(inputs.getSize() - packed.getFirst().length).isGreaterThan(900 * 3);
+        assertThat(packed.stream().map(PackedChunks::unpackChunk)).containsExactlyElementsOf(chunks);
     }
 
     @Test
@@ -124,23 +144,27 @@ class EntryPackerTest {
                     .writeVarLong(2000);
             int runOffset = SizePrefix.beginContent(entry);
             for (int index = 0; index < deltaCount; index++) {
-                int deltaOffset = SizePrefix.beginContent(entry);
-                if (random.nextDouble() < unusualShare) {
-                    random.ints(random.nextInt(20)).forEach(entry::writeByte);
-                } else {
-                    writeText(
-                            createMerchant(random),
-                            unusualShare,
-                            random,
-                            entry.writeByte(0).writeByte(14));
-                    writeNumber(unusualShare, random, entry);
-                    writeNumber(unusualShare, random, entry);
-                }
-                SizePrefix.endContent(entry, deltaOffset);
+                writeDelta(unusualShare, random, entry);
             }
             SizePrefix.endContent(entry, runOffset);
         }
         SizePrefix.endContent(entry, commandOffset);
+    }
+
+    private static void writeDelta(double unusualShare, SplittableRandom random, ByteWriter entry) {
+        int prefixOffset = SizePrefix.beginContent(entry);
+        if (random.nextDouble() < unusualShare) {
+            random.ints(random.nextInt(1, 20)).forEach(entry::writeByte);
+        } else {
+            writeText(
+                    createMerchant(random),
+                    unusualShare,
+                    random,
+                    entry.writeByte(0).writeByte(14));
+            writeNumber(unusualShare, random, entry);
+            writeNumber(unusualShare, random, entry);
+        }
+        SizePrefix.endContent(entry, prefixOffset);
     }
 
     private static String createMerchant(SplittableRandom random) {
