@@ -13,9 +13,13 @@ import java.util.stream.Stream;
 public record CpuSet(List<Integer> cpus) {
     public static final CpuSet UNPINNED = new CpuSet(List.of());
 
-    /** Returns the CPUs that this process may run on. */
+    /** Read before the first pinning, because that needs this class. */
+    private static final CpuSet ALLOWED =
+            parseList(DetachedProcess.getCurrentProcess().readStatusField("Cpus_allowed_list"));
+
+    /** Returns the CPUs that this process was given, although it may have pinned itself to fewer. */
     public static CpuSet getAllowedCpus() {
-        return parseList(DetachedProcess.getCurrentProcess().readStatusField("Cpus_allowed_list"));
+        return ALLOWED;
     }
 
     /** Parses the kernel's list format, such as {@code 0-3,8}. */
