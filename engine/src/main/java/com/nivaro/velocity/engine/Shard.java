@@ -252,6 +252,12 @@ public final class Shard implements AutoCloseable {
         return streamPlacedReplicas().anyMatch(replica -> replica.isCatchingUp(nowNanos));
     }
 
+    /** As {@link #isCatchingUp}, and also for a replica that is moving here. */
+    public boolean hasLaggingReplica() {
+        long nowNanos = host.getMonotonicNanos();
+        return replicas.getAll().stream().anyMatch(replica -> replica.isCatchingUp(nowNanos));
+    }
+
     /** Hands ownership over to other nodes and stops seeking it. */
     public void beginShutdown() {
         replicas.getAll().forEach(replica -> replica.getRaft().setShuttingDown());

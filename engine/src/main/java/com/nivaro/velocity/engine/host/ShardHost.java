@@ -54,7 +54,7 @@ public interface ShardHost {
     /** Returns whether {@code Shard#isCatchingUp} was recently true for any shard of this node. */
     boolean isNodeCatchingUp();
 
-    /** Returns whether this shard has started or caught up recently, and its iterations are not short yet. */
+    /** Returns whether this shard's iterations are long because it has just started, or a replica catches up. */
     default boolean isSettling() {
         return false;
     }

@@ -3,7 +3,7 @@ package com.nivaro.velocity.server.shard;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Tells whether a shard's iterations are still long after its start or a catch-up, as they are while it runs code that is
+ * Tells whether a shard's iterations are long soon after its start or a catch-up, as they are while it runs code that is
  * not compiled or applies a backlog. Long iterations at other times are overload, which moving work would only spread.
  * Confined to the shard's thread.
  */
@@ -18,27 +18,29 @@ final class SettlingMeter {
     /** A shard that is this slow for longer is overloaded, and its peers probably are too. */
     private static final long MAX_SETTLING_NANOS = TimeUnit.SECONDS.toNanos(20);
 
-    private boolean isSettling;
-    private long settlingStartNanos;
+    private boolean isSettling = true;
+    private boolean hasCaughtUpInInterval;
+    private long lastCatchUpNanos;
     private long intervalStartNanos;
     private long longNanos;
 
     SettlingMeter(long nowNanos) {
-        restart(nowNanos);
+        lastCatchUpNanos = nowNanos;
+        intervalStartNanos = nowNanos;
     }
 
-    /** To be called for as long as a replica of the shard catches up. */
-    void restart(long nowNanos) {
-        isSettling = true;
-        settlingStartNanos = nowNanos;
-        intervalStartNanos = nowNanos;
-        longNanos = 0;
+    /** To be called for as long as a replica of the shard catches up. One that keeps iterations short changes nothing. */
+    void recordCatchUp(long nowNanos) {
+        hasCaughtUpInInterval = true;
+        lastCatchUpNanos = nowNanos;
     }
 
     void recordIteration(long nowNanos, long cpuNanos) {
         longNanos += cpuNanos >= LONG_ITERATION_NANOS ? cpuNanos : 0;
+        isSettling |= hasCaughtUpInInterval && longNanos > MAX_LONG_NANOS;
         if (nowNanos - intervalStartNanos >= INTERVAL_NANOS) {
-            isSettling &= longNanos > MAX_LONG_NANOS && nowNanos - settlingStartNanos < MAX_SETTLING_NANOS;
+            isSettling &= longNanos > MAX_LONG_NANOS && nowNanos - lastCatchUpNanos < MAX_SETTLING_NANOS;
+            hasCaughtUpInInterval = false;
             intervalStartNanos = nowNanos;
             longNanos = 0;
         }

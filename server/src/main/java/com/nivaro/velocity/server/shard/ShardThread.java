@@ -492,8 +492,8 @@ public final class ShardThread implements ShardHost {
                 nowNanos);
         isShardCatchingUp = runningShard.isCatchingUp();
         isNodeCatchingUp = allShards.stream().anyMatch(ShardThread::isCatchingUp);
-        if (isShardCatchingUp) {
-            settlingMeter.restart(nowNanos);
+        if (runningShard.hasLaggingReplica()) {
+            settlingMeter.recordCatchUp(nowNanos);
         }
         clients.maintainConnections(nowNanos);
         incomingPeerChannels.values().forEach(Sockets::delayAcknowledgements);

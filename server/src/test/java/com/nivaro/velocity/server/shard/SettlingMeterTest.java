@@ -19,8 +19,17 @@ class SettlingMeterTest {
         runIterations(3000, 10);
         assertThat(meter.isSettling()).isFalse();
 
-        meter.restart(nowNanos);
-        runIterations(3000, 10);
+    }
+
+    @Test
+    void settlesAgainOnlyIfACatchUpMakesIterationsLong() {
+        runIterations(1000, 1);
+        meter.recordCatchUp(nowNanos);
+        runIterations(100, 1);
+        assertThat(meter.isSettling()).isFalse();
+
+        meter.recordCatchUp(nowNanos);
+        runIterations(20, 10);
         assertThat(meter.isSettling()).isTrue();
     }
 
