@@ -10,7 +10,11 @@ class ForecastsTest {
     void describesEachForecastAndReportsNoProblem() {
         NodeConditions conditions = new NodeConditions(
                 2,
-                Map.of(NodeConditions.MEMORY_EXHAUSTION_SECONDS, 600L, NodeConditions.DISK_EXHAUSTION_SECONDS, 36_000L));
+                Map.of(
+                        NodeConditions.MEMORY_EXHAUSTION_SECONDS,
+                        600L,
+                        NodeConditions.DISK_EXHAUSTION_SECONDS,
+                        36_000L));
 
         assertThat(conditions.listForecasts())
                 .containsExactly(

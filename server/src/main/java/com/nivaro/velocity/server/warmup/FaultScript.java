@@ -9,8 +9,10 @@ import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +29,7 @@ final class FaultScript {
 
     private static final Duration SHORT_PAUSE = Duration.ofMillis(80);
     private static final Duration DOWNTIME = Duration.ofMillis(100);
+    private static final Duration THROTTLE_DELAY = Duration.ofSeconds(1);
     private static final int REQUESTS_BETWEEN_FAULTS = 2000;
     private static final Duration COMPILATION_SAMPLE_TIME = Duration.ofMillis(500);
 
@@ -49,14 +52,14 @@ final class FaultScript {
         cluster.getNode(1).pauseShards(LONG_PAUSE);
         Thread.sleep(LONG_PAUSE);
         waitUntilRecovered("a pause");
-        cluster.getClients().getLast().checkpoint();
+        waitForCall(cluster.getOperatorClient().checkpointAsync());
         cluster.abortNode(2);
         Thread.sleep(DOWNTIME);
         cluster.startNode(2);
         waitUntilRecovered("a crash");
         replaceFirstNode();
         waitUntilRecovered("a replacement");
-        cluster.getClients().getLast().checkpoint();
+        waitForCall(cluster.getOperatorClient().checkpointAsync());
         cluster.stopNode(3);
         cluster.deleteReplicas(3);
         cluster.startNode(3);
@@ -80,10 +83,10 @@ final class FaultScript {
     }
 
     private void replaceFirstNode() throws IOException, InterruptedException, TimeoutException {
-        VelocityClient client = cluster.getClients().getLast();
-        MetadataState planned = client.submitMetadataCommand(
+        VelocityClient client = cluster.getOperatorClient();
+        MetadataState planned = waitForCall(client.submitMetadataCommandAsync(
                 new MetadataCommand.Rebalance(List.of(cluster.getAddress(TemporaryCluster.SPARE_NODE_ID)), List.of(1)),
-                false);
+                false));
         cluster.startNode(TemporaryCluster.SPARE_NODE_ID);
         waitUntil(() -> {
             MetadataState state = client.getMetadata();
@@ -99,11 +102,21 @@ final class FaultScript {
         LOGGER.info("the temporary cluster has recovered from {}", fault);
     }
 
+    private <T extends @Nullable Object> T waitForCall(CompletableFuture<T> call)
+            throws InterruptedException, TimeoutException {
+        waitUntil(call::isDone);
+        return call.join();
+    }
+
+    /** A slow machine copies a checkpoint for longer than the short log lasts, unless the traffic yields. */
     private void waitUntil(BooleanSupplier condition) throws InterruptedException, TimeoutException {
+        long startNanos = MonotonicClock.nanoTime();
         do {
             requireRemainingTime();
             Thread.sleep(POLL_INTERVAL);
+            traffic.setThrottled(MonotonicClock.nanoTime() - startNanos > THROTTLE_DELAY.toNanos());
         } while (!condition.getAsBoolean());
+        traffic.setThrottled(false);
     }
 
     private void requireRemainingTime() throws TimeoutException {

@@ -84,7 +84,7 @@ final class SyntheticRequests {
         if (percentile < 78) {
             return client.readEventAsync(
                     stream.name(),
-                    getPrimaryKey(earlier),
+                    getKeyValue(stream.getPrimaryKey(), earlier),
                     earlier.sent().event().getId(),
                     ReadOptions.DEFAULTS);
         }
@@ -106,9 +106,6 @@ final class SyntheticRequests {
 
     private CompletableFuture<?> sendRead(VelocityClient client, AnsweredEvent earlier) {
         KeyDefinition key = random.nextInt(4) > 0 ? stream.getPrimaryKey() : chooseElement(readableKeys);
-        String[] values = key.fields().stream()
-                .map(field -> earlier.sent().values().get(field.id()))
-                .toArray(String[]::new);
         ReadOptions options = switch (random.nextInt(3)) {
             case 0 -> ReadOptions.DEFAULTS;
             case 1 -> ReadOptions.DEFAULTS.withMaxStalenessMillis(MAX_STALENESS_MILLIS);
@@ -117,8 +114,7 @@ final class SyntheticRequests {
                         .withMaxStalenessMillis(MAX_STALENESS_MILLIS)
                         .withMinPosition(earlier.result().getToken());
         };
-        return client.readAsync(
-                stream.name(), key.name(), values.length == 1 ? values[0] : CompositeKeys.joinValues(values), options);
+        return client.readAsync(stream.name(), key.name(), getKeyValue(key, earlier), options);
     }
 
     private SentEvent createEvent() {
@@ -136,7 +132,10 @@ final class SyntheticRequests {
                 };
             }
         }
-        AppendOptions options = AppendOptions.DEFAULTS.withExcludeCurrent(random.nextInt(16) == 0);
+        AppendOptions options = stream.featureSets().isEmpty() || random.nextInt(16) == 0
+                ? AppendOptions.DEFAULTS.withExcludeCurrent(random.nextInt(16) == 0)
+                : AppendOptions.DEFAULTS.withFeatureSet(
+                        chooseElement(stream.featureSets()).name());
         return new SentEvent(guard == null ? event : addGuard(event, guard), values, options);
     }
 
@@ -144,7 +143,7 @@ final class SyntheticRequests {
         if (stream.requiredDecisionIndex() != StreamDefinition.NO_DECISION) {
             return stream.decisions().get(stream.requiredDecisionIndex());
         }
-        return guards.isEmpty() || random.nextBoolean() ? null : chooseElement(guards);
+        return guards.isEmpty() || random.nextInt(3) == 0 ? null : chooseElement(guards);
     }
 
     private Event addGuard(Event event, DecisionDefinition guard) {
@@ -161,7 +160,8 @@ final class SyntheticRequests {
 
     private DecisionRequest createDecision(AnsweredEvent earlier) {
         DecisionDefinition decision = chooseElement(decisions);
-        DecisionRequest request = DecisionRequest.of(decision.name(), createId(), getPrimaryKey(earlier));
+        DecisionRequest request = DecisionRequest.of(
+                decision.name(), createId(), getKeyValue(stream.keys().get(decision.keyIndex()), earlier));
         if (decision.target() == DecisionTarget.EVENT) {
             request = request.withEventId(earlier.sent().event().getId());
         }
@@ -210,8 +210,11 @@ final class SyntheticRequests {
         return Math.clamp((long) (MAX_NUMBER * Math.pow(random.nextDouble(), 2)), field.min(), field.max());
     }
 
-    private String getPrimaryKey(AnsweredEvent earlier) {
-        return earlier.sent().values().get(stream.getPrimaryKey().field().id());
+    private static String getKeyValue(KeyDefinition key, AnsweredEvent earlier) {
+        String[] values = key.fields().stream()
+                .map(field -> earlier.sent().values().get(field.id()))
+                .toArray(String[]::new);
+        return values.length == 1 ? values[0] : CompositeKeys.joinValues(values);
     }
 
     private <T> T chooseElement(List<T> elements) {

@@ -20,6 +20,7 @@ final class SyntheticTraffic implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SyntheticTraffic.class);
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final int MAX_REQUESTS_PER_TICK = 40;
+    private static final int MAX_THROTTLED_REQUESTS_PER_TICK = 4;
 
     /** Some ticks send as much as a node gets at peak, so that the code for large entries runs too. */
     private static final int BURST_TICK_INTERVAL = 100;
@@ -34,6 +35,7 @@ final class SyntheticTraffic implements AutoCloseable {
     private final LongAdder answerCount = new LongAdder();
     private final AtomicBoolean hasLoggedRefusal = new AtomicBoolean();
     private final Thread thread;
+    private volatile boolean isThrottled;
     private volatile boolean isClosed;
 
     SyntheticTraffic(Schema schema, List<VelocityClient> clients) {
@@ -41,6 +43,10 @@ final class SyntheticTraffic implements AutoCloseable {
         hasRetention = schema.hasRetention();
         streams = schema.getStreams().stream().map(SyntheticRequests::new).toList();
         thread = Thread.ofPlatform().name("warm-up-traffic").daemon().start(this::sendRequests);
+    }
+
+    void setThrottled(boolean throttled) {
+        isThrottled = throttled;
     }
 
     long getAnswerCount() {
@@ -78,6 +84,7 @@ final class SyntheticTraffic implements AutoCloseable {
         ThreadLocalRandom random = ThreadLocalRandom.current();
         for (long tick = 1; !isClosed; tick++) {
             int count = tick % BURST_TICK_INTERVAL == 0 ? BURST_REQUEST_COUNT : random.nextInt(MAX_REQUESTS_PER_TICK);
+            count = isThrottled ? Math.min(count, MAX_THROTTLED_REQUESTS_PER_TICK) : count;
             for (int index = 0; index < count && permits.tryAcquire(); index++) {
                 streams.get(random.nextInt(streams.size()))
                         .sendRequest(clients.get(random.nextInt(clients.size())))

@@ -48,6 +48,7 @@ final class TemporaryCluster implements AutoCloseable {
     private static final int PARTITION_COUNT = 6;
     private static final int MAX_SHARD_COUNT = 2;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration OPERATOR_TIMEOUT = Duration.ofSeconds(10);
 
     /** So small that a replica which lags needs the owner's disk, and soon a checkpoint. */
     private static final NodeEnvironment ENVIRONMENT =
@@ -66,6 +67,7 @@ final class TemporaryCluster implements AutoCloseable {
     private final Map<Integer, NodeConfig> configs = new HashMap<>();
     private final Map<Integer, Node> runningNodes = new HashMap<>();
     private final List<VelocityClient> clients = new ArrayList<>();
+    private @Nullable VelocityClient operatorClient;
 
     TemporaryCluster(NodeConfig realConfig, @Nullable NodeTls tls, Path directory) {
         this.realConfig = realConfig;
@@ -101,8 +103,9 @@ final class TemporaryCluster implements AutoCloseable {
                 disk.storeFirstState(config.createInitialMetadata());
             }
             startNode(founder.id());
-            clients.add(createClient(founder));
+            clients.add(createClient(founder, REQUEST_TIMEOUT));
         }
+        operatorClient = createClient(getAddress(2), OPERATOR_TIMEOUT);
     }
 
     Schema getSchema() throws IOException {
@@ -111,6 +114,10 @@ final class TemporaryCluster implements AutoCloseable {
 
     List<VelocityClient> getClients() {
         return clients;
+    }
+
+    VelocityClient getOperatorClient() {
+        return Objects.requireNonNull(operatorClient);
     }
 
     NodeAddress getAddress(int nodeId) {
@@ -149,6 +156,9 @@ final class TemporaryCluster implements AutoCloseable {
     @Override
     public void close() throws IOException {
         clients.forEach(client -> client.close(Duration.ZERO));
+        if (operatorClient != null) {
+            operatorClient.close(Duration.ZERO);
+        }
         try (ExecutorService executor = Executors.newThreadPerTaskExecutor(Thread::new)) {
             runningNodes.values().forEach(node -> executor.execute(node::abort));
         }
@@ -221,12 +231,12 @@ final class TemporaryCluster implements AutoCloseable {
         return settings;
     }
 
-    private VelocityClient createClient(NodeAddress node) throws IOException {
+    private VelocityClient createClient(NodeAddress node, Duration timeout) throws IOException {
         NodeConfig config = getConfig(node.id());
         return VelocityClient.builder()
                 .servers(formatAddress(node.host(), node.port()))
                 .zone(node.zone())
-                .timeout(REQUEST_TIMEOUT)
+                .timeout(timeout)
                 .tls(tls)
                 .observer(null)
                 .credential(

@@ -33,7 +33,7 @@ public record WarmUp(Duration timeLimit, boolean waitsForCompilation) implements
     /** A JVM option and no setting, because it concerns the JIT, and a release without a warm-up ignores it. */
     private static final String TIME_LIMIT_PROPERTY = "velocity.warmUpSeconds";
 
-    private static final int DEFAULT_TIME_LIMIT_SECONDS = 15;
+    private static final int DEFAULT_TIME_LIMIT_SECONDS = 30;
     private static final int MIN_CPU_COUNT = 4;
     private static final long MIN_MEMORY_BYTES = 1L << 30;
     private static final long MIN_FREE_DISK_BYTES = 4L << 30;

@@ -18,7 +18,6 @@ class SettlingMeterTest {
         assertThat(meter.isSettling()).isFalse();
         runIterations(3000, 10);
         assertThat(meter.isSettling()).isFalse();
-
     }
 
     @Test

@@ -24,7 +24,7 @@ class WarmUpTest {
     @Test
     void runsEveryFaultWithValidRequestsAndLeavesOnlyItsLog() throws IOException {
         NodeConfig config = createConfig();
-        String schemaText = Files.readString(Path.of("../examples/fraud-rules.yaml"));
+        String schemaText = Files.readString(Path.of("../examples/scorer.yaml"));
 
         new WarmUp(Duration.ofMinutes(2), /* waitsForCompilation= */ false)
                 .runBeforeRecovery(config, schemaText, null, () -> false);
