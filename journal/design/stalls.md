@@ -26,3 +26,16 @@ An owner hands over above 25%, to a follower under 12%. The gap keeps ownership 
 | On | 6,834 | 43 |
 
 A node that loses 5% of its time stays an owner. Its requests wait for each stall, because a write has no second attempt until it fails.
+
+## Machines that stay noisy
+
+On 36 separate machines with 11% of steal time, ownership moved about 20 times a minute without a fault. The nodes' logs showed the holds: a partition left its preferred owner,
+returned after 14 or 44 s, and often left again within 10 s. The preferred owner qualified in any 3 s under 25%, however much quieter the current owner was.
+
+| Option | Verdict |
+|---|---|
+| Longer holds | Tried earlier. They also delay the return after a stall that has ended |
+| The limit of 12% for the preferred owner too | Tried earlier. Ownership then does not return while all machines are busy |
+| That limit only after a handover for stalls, and only while the replica's average of 30 s exceeds the owner's by over 4 points | **Chosen.** It takes three unused bits of the penalty |
+
+In `OwnershipTest`, one node stalls for 15% of the time with bursts of 35% every 20 s, and its peers for 4%. Ten minutes had 22 epochs before, and 4 after. The machines were not measured again.

@@ -48,4 +48,30 @@ The case above, on 4 CPUs of a busy machine:
 
 **Open.** A sixth to a half of the failures with a timeout of 2 s were `outcome_unknown`. An owner hands its partition over after a wait of 300 ms, also when every disk is overloaded,
 and the logs show such a change every few seconds. That is the likely cause of those failures, and of the second run's idle third of the disks.
-The Java client's default `maxInFlight` of 65,536 is 65 ms at 1,000,000/s, so at that rate one client refuses calls during a stall of 80 ms whatever the nodes do.
+
+## A shard that is short of CPU
+
+**Problem.** The rules above see only the owner's queues. When the CPU is the limit, the backlog is in the sockets instead, and only the clients' `maxInFlight` bounds it. With enough in flight, each
+request was read just before its timeout.
+
+Three nodes with one CPU each ran only profiled first-tier code, so that one generator could overload them. They answer about 65,000/s. The rate rose from 25,000/s to 100,000/s for 12 s, with up to 2 million requests in flight. One run each:
+
+| Nodes | Answered per second once the queue is full | Their latency | Seconds until the median is back |
+|---|---|---|---|
+| Release 0.3.0 | 29,000 to 48,000 | Near the timeout of 2 s | 4 |
+| With `LoadShedder` | 29,000 to 77,000; 57,000 over the whole surge | 170 to 400 ms | 1 |
+
+On a quiet machine, nodes of 4 CPUs at 450,000/s were offered 1,170,000/s for 7 s. They answered 797,000/s, and the second after the next had 0.4% late. That is one run, with windows of 20 s.
+
+| Option | Verdict |
+|---|---|
+| Refuse above a fixed queueing delay, as CoDel does | Rejected on paper: a bulk load keeps a standing queue on purpose, and would get errors that it never had |
+| Refuse at half of the timeout | It keeps the throughput, but leaves 1 s of backlog, which takes over 3 s to drain at 77% utilization |
+| Start at half of the timeout, then keep 1/32 of it until the overload ends | **Chosen** |
+| Use the delay alone as the signal | Rejected on paper: a pause or a slow link would turn late answers into errors. The shard must have had unread input or long iterations for 500 ms |
+
+**Stalls.** 16,384 pending writes are 200 ms of a partition at 1,000,000/s with 12 partitions, and half of that with 6. The limit now rises to what the partition commits in 300 ms. Four stalls of all disks for 80 ms at
+1,000,000/s each made about 150,000 authorizations late, and none failed. The client's default `maxInFlight` stays: one client has one I/O thread, which cannot send 65,536 requests in 100 ms.
+
+**Blocked reads.** Each change of a replica's progress checked all of them again, which took 35 to 70% of an overloaded shard in one profile. Above 256 of them, a read now waits for half of its age until its next check.
+That collapse did not recur with or without the change, so its gain is not measured.

@@ -209,6 +209,21 @@ class OwnershipTest {
     }
 
     @Test
+    void keepsOwnershipFromANodeWhoseStallsRecurUntilItsPeersStallAsMuch() {
+        TestGroup group = TestGroup.startGroup();
+        for (int second = 0; second < 600; second++) {
+            int firstPercent = second % 20 < 3 ? 35 : 15;
+            group.nodes.forEach(node -> node.stallPercent = node.id == 1 ? firstPercent : 4);
+            group.runForMillis(1_000);
+        }
+        assertThat(group.highestOwnedEpoch).as("epochs in 10 minutes").isLessThan(6);
+
+        group.nodes.forEach(node -> node.stallPercent = 20);
+        group.runForMillis(60_000);
+        assertThat(group.getReplica(1).isOwner()).isTrue();
+    }
+
+    @Test
     void returnsOwnershipWhileEveryNodeStallsEqually() {
         TestGroup group = TestGroup.startGroup();
         group.nodes.forEach(node -> node.stallPercent = 20);

@@ -39,7 +39,16 @@ public final class OwnershipPenalty {
     /** While all machines are busy, each has moments without a stall. They must not attract the ownership. */
     private static final long STALL_RETENTION_NANOS = 15_000_000_000L;
 
+    /** The bits from here on are no part of the rank. They hold the stalls of a replica that has handed over for them. */
+    private static final int STALL_LEVEL_SHIFT = 22;
+
+    private static final int MAX_STALL_LEVEL = 7;
+    private static final int STALL_PERCENT_PER_LEVEL = 4;
+    private static final double STALL_AVERAGE_NANOS = 30e9;
+
     private final ReplicaContext context;
+    private double averageStallPercent;
+    private long lastUpdateNanos;
     private long stallHoldNanos;
     private long stallHoldEndNanos;
     private long stallRetentionEndNanos;
@@ -51,11 +60,25 @@ public final class OwnershipPenalty {
 
     OwnershipPenalty(ReplicaContext context) {
         this.context = context;
+        lastUpdateNanos = context.activeNanos;
     }
 
     /** Returns whether the replica that has reported {@code value} has no state; see {@link RaftHost#isStateMissing}. */
     public static boolean indicatesMissingState(int value) {
         return (value & STATE_MISSING) != 0;
+    }
+
+    /** Returns the part of {@code reportedValue} by which replicas are ordered. */
+    public static int getRank(int reportedValue) {
+        return reportedValue & ((1 << STALL_LEVEL_SHIFT) - 1);
+    }
+
+    /**
+     * Returns whether the follower with {@code reportedValue} has handed over for its stalls, and on average still has more
+     * than this replica. It would soon hand over again ({@code journal/design/stalls.md}).
+     */
+    public boolean stallsLessThan(int reportedValue) {
+        return (reportedValue >> STALL_LEVEL_SHIFT) * STALL_PERCENT_PER_LEVEL > averageStallPercent + STALL_PERCENT_PER_LEVEL;
     }
 
     public int getCurrentValue() {
@@ -74,7 +97,9 @@ public final class OwnershipPenalty {
 
     /** Returns what a follower tells the owner: the highest recent value. */
     public int getReportedValue() {
-        return reportedValue | (isNodeCatchingUp ? CATCHING_UP : 0);
+        boolean stillStalls = stallHoldNanos > 0 && context.activeNanos < stallRetentionEndNanos;
+        int stallLevel = stillStalls ? Math.min((int) averageStallPercent / STALL_PERCENT_PER_LEVEL, MAX_STALL_LEVEL) : 0;
+        return reportedValue | (isNodeCatchingUp ? CATCHING_UP : 0) | stallLevel << STALL_LEVEL_SHIFT;
     }
 
     /** An owner that stalls goes on reporting that as a follower, for longer if it has soon returned. */
@@ -101,6 +126,8 @@ public final class OwnershipPenalty {
             currentValue |= voterId == context.nodeId || context.host.isReachable(voterId) ? 0 : UNREACHABLE_PEER;
         }
         int stallPercent = context.host.getStallPercent();
+        averageStallPercent += (stallPercent - averageStallPercent) * Math.min(1, (context.activeNanos - lastUpdateNanos) / STALL_AVERAGE_NANOS);
+        lastUpdateNanos = context.activeNanos;
         currentValue |=
                 context.host.getLookupWaitNanos(context.nowNanos) > context.options.diskTimeoutNanos() ? STALLING : 0;
         currentValue |= stallPercent > MAX_OWNER_STALL_PERCENT ? STALLING : 0;

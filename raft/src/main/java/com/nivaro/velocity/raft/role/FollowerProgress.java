@@ -1,5 +1,6 @@
 package com.nivaro.velocity.raft.role;
 
+import com.nivaro.velocity.raft.context.OwnershipPenalty;
 import com.nivaro.velocity.raft.context.EntryLoader;
 import com.nivaro.velocity.raft.context.ReplicaContext;
 import com.nivaro.velocity.raft.log.EntryBatch;
@@ -108,7 +109,11 @@ public final class FollowerProgress {
     }
 
     public int getPenalty() {
-        return penalty;
+        return OwnershipPenalty.getRank(penalty);
+    }
+
+    boolean stallsMoreThanOwner() {
+        return context.penalty.stallsLessThan(penalty);
     }
 
     /** A handover stops all writes until its target has the whole log, so the target must be near the end of it. */
