@@ -56,12 +56,12 @@ request was read just before its timeout.
 
 Three nodes with one CPU each ran only profiled first-tier code, so that one generator could overload them. They answer about 65,000/s. The rate rose from 25,000/s to 100,000/s for 12 s, with up to 2 million requests in flight. One run each:
 
-| Nodes | Answered per second once the queue is full | Their latency | Seconds until the median is back |
+| Nodes | Answered per second after the first errors; in the whole surge | Their latency | Seconds until the median is back |
 |---|---|---|---|
-| Release 0.3.0 | 29,000 to 48,000 | Near the timeout of 2 s | 4 |
-| With `LoadShedder` | 29,000 to 77,000; 57,000 over the whole surge | 170 to 400 ms | 1 |
+| Release 0.3.0 | 45,000; 53,500, with 9% of steal time | Near the timeout of 2 s | 4 |
+| With `LoadShedder` | 56,000; 56,800 | 170 to 400 ms | 1 |
 
-On a quiet machine, nodes of 4 CPUs at 450,000/s were offered 1,170,000/s for 7 s. They answered 797,000/s, and the second after the next had 0.4% late. That is one run, with windows of 20 s.
+On a quiet machine, nodes of 4 CPUs at 450,000/s were offered 1,170,000/s for 7 s. They answered 797,000/s, and from 1 s after the surge at most 0.4% were late. That is one run, with windows of 20 s.
 
 | Option | Verdict |
 |---|---|
