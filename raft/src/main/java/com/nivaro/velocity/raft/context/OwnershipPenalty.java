@@ -78,7 +78,8 @@ public final class OwnershipPenalty {
      * than this replica. It would soon hand over again ({@code journal/design/stalls.md}).
      */
     public boolean stallsLessThan(int reportedValue) {
-        return (reportedValue >> STALL_LEVEL_SHIFT) * STALL_PERCENT_PER_LEVEL > averageStallPercent + STALL_PERCENT_PER_LEVEL;
+        return (reportedValue >> STALL_LEVEL_SHIFT) * STALL_PERCENT_PER_LEVEL
+                > averageStallPercent + STALL_PERCENT_PER_LEVEL;
     }
 
     public int getCurrentValue() {
@@ -98,7 +99,8 @@ public final class OwnershipPenalty {
     /** Returns what a follower tells the owner: the highest recent value. */
     public int getReportedValue() {
         boolean stillStalls = stallHoldNanos > 0 && context.activeNanos < stallRetentionEndNanos;
-        int stallLevel = stillStalls ? Math.min((int) averageStallPercent / STALL_PERCENT_PER_LEVEL, MAX_STALL_LEVEL) : 0;
+        int stallLevel =
+                stillStalls ? Math.min((int) averageStallPercent / STALL_PERCENT_PER_LEVEL, MAX_STALL_LEVEL) : 0;
         return reportedValue | (isNodeCatchingUp ? CATCHING_UP : 0) | stallLevel << STALL_LEVEL_SHIFT;
     }
 
@@ -126,7 +128,8 @@ public final class OwnershipPenalty {
             currentValue |= voterId == context.nodeId || context.host.isReachable(voterId) ? 0 : UNREACHABLE_PEER;
         }
         int stallPercent = context.host.getStallPercent();
-        averageStallPercent += (stallPercent - averageStallPercent) * Math.min(1, (context.activeNanos - lastUpdateNanos) / STALL_AVERAGE_NANOS);
+        averageStallPercent += (stallPercent - averageStallPercent)
+                * Math.min(1, (context.activeNanos - lastUpdateNanos) / STALL_AVERAGE_NANOS);
         lastUpdateNanos = context.activeNanos;
         currentValue |=
                 context.host.getLookupWaitNanos(context.nowNanos) > context.options.diskTimeoutNanos() ? STALLING : 0;

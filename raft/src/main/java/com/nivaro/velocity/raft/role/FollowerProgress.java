@@ -1,7 +1,7 @@
 package com.nivaro.velocity.raft.role;
 
-import com.nivaro.velocity.raft.context.OwnershipPenalty;
 import com.nivaro.velocity.raft.context.EntryLoader;
+import com.nivaro.velocity.raft.context.OwnershipPenalty;
 import com.nivaro.velocity.raft.context.ReplicaContext;
 import com.nivaro.velocity.raft.log.EntryBatch;
 import com.nivaro.velocity.raft.log.LogPosition;

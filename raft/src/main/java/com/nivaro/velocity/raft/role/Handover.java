@@ -129,7 +129,9 @@ public final class Handover {
 
     /** A node that has just joined reports a penalty until its iterations are short. */
     private boolean canReplaceOwner(FollowerProgress preferred) {
-        return preferred.canTakeOver() && preferred.getPenalty() <= context.penalty.getCurrentValue() && !preferred.stallsMoreThanOwner();
+        return preferred.canTakeOver()
+                && preferred.getPenalty() <= context.penalty.getCurrentValue()
+                && !preferred.stallsMoreThanOwner();
     }
 
     private static boolean isBetterTarget(FollowerProgress follower, FollowerProgress other) {

@@ -66,12 +66,14 @@ final class FaultScript {
         waitUntilRecovered("a rebuild");
     }
 
-    /** Repeats short pauses until the JIT has little left to compile. Throws {@link TimeoutException} at the deadline. */
+    /** Repeats pauses until the JIT has little left to compile, because it profiles some methods only now.
+     * Throws {@link TimeoutException} at the deadline. */
     void waitForCompilation() throws InterruptedException, TimeoutException {
         CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
         for (int round = 0; ; round++) {
             long startMillis = compiler.getTotalCompilationTime();
-            cluster.getNode(2 + round % 3).pauseShards(SHORT_PAUSE);
+            cluster.getNode(2 + round % 3).pauseShards(round % 2 == 0 ? LONG_PAUSE : SHORT_PAUSE);
+            cluster.getOperatorClient().getStatusAsync();
             Thread.sleep(COMPILATION_SAMPLE_TIME);
             long busyMillis = compiler.getTotalCompilationTime() - startMillis;
             LOGGER.info("the JIT has compiled for {} ms", busyMillis);
