@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.nivaro.velocity.simulator.history.Exchange;
 import com.nivaro.velocity.simulator.history.Operation.Append;
 import com.nivaro.velocity.simulator.history.Operation.FeatureAppend;
+import com.nivaro.velocity.simulator.history.Response;
 import com.nivaro.velocity.simulator.history.Response.Appended;
 import com.nivaro.velocity.simulator.history.Response.Features;
 import com.nivaro.velocity.simulator.history.Response.KeyValues;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The card's partition is on nodes 4 to 6, and the merchant's on nodes 1 to 3. Closing a scenario checks every value. */
@@ -69,6 +72,25 @@ class FeatureSetTest {
             assertThat(features.cardMerchant()).isNotNull();
             assertThat(measureLastCallMillis(scenario)).isBetween((long) TIMEOUT_MILLIS, TIMEOUT_MILLIS + 2L);
             scenario.cluster.getNode(MERCHANT_NODE_ID).setPaused(false);
+        }
+    }
+
+    @Test
+    void keepsTheOwnKeysOfAWaitingAnswerWhoseReplicaMovesAway() {
+        try (Scenario scenario = createScenario()) {
+            scenario.network.cutLink(MERCHANT_NODE_ID, CARD_NODE_ID);
+            FeatureAppend request = new FeatureAppend(scenario.createCharge(5), 2_500);
+            List<Response> responses = new ArrayList<>();
+            scenario.simulation.clients.sendAttempt(request, CARD_NODE_ID, 5_000, responses::add);
+            scenario.runForMillis(30);
+            scenario.network.healAllNodes();
+            scenario.moveReplica(0, MERCHANT_NODE_ID);
+            scenario.runForMillis(500);
+            assertThat(responses).as("before the timeout").isEmpty();
+
+            scenario.simulation.waitUntil("the response arrives", () -> !responses.isEmpty());
+
+            assertThat(((Appended) responses.getFirst()).features().card()).isNotNull();
         }
     }
 

@@ -4,7 +4,6 @@ import com.nivaro.velocity.engine.context.ClusterClock;
 import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.aggregate.RecentValues;
-import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.format.SizePrefix;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -12,6 +11,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.AppendAnswer;
 import com.nivaro.velocity.protocol.frame.FeatureAnswer;
 import com.nivaro.velocity.protocol.frame.Responses;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the response to a {@link FeatureCall} whose event is durable: its {@link FeatureAnswer}, and the append's own answer. */
 final class FeatureAnswerWriter {
@@ -20,61 +20,96 @@ final class FeatureAnswerWriter {
     private static final long MAX_CLOCK_ERROR_MILLIS = 100 + ClusterClock.MAX_SAMPLE_AGE_MILLIS;
 
     private final ShardContext context;
-    private final ReplicaLookup replicas;
     private final ByteReader head = new ByteReader();
+    private final ByteWriter heldKey = new ByteWriter();
 
-    FeatureAnswerWriter(ShardContext context, ReplicaLookup replicas) {
+    // Of the answer that was last read.
+    private Position event = new Position(0, 0, 0);
+    private boolean isRetry;
+
+    FeatureAnswerWriter(ShardContext context) {
         this.context = context;
-        this.replicas = replicas;
     }
 
-    /** The append's own answer is {@code length} bytes of {@code array}, from {@code offset}. */
-    void writeResponse(FeatureCall call, byte[] array, int offset, int length) {
-        head.wrap(array, offset, length);
-        boolean isRetry;
-        Position event;
+    /** Responds at once. {@code answer} is the append's own, and {@code state} is that of its partition. */
+    void writeResponse(FeatureCall call, ByteReader answer, PartitionState state) {
+        readEvent(call, answer);
+        writeFrame(call, answer, findOwnValues(state));
+    }
+
+    /** Copies the answer and the primary and local keys to {@code call}, because the replica can be gone when the wait ends. */
+    void holdAnswer(FeatureCall call, ByteReader answer, PartitionState state) {
+        readEvent(call, answer);
+        RecentValues ownValues = findOwnValues(state);
+        for (int slot = 0; ownValues != null && slot < call.set.getKeyCount(); slot++) {
+            int keyIndex = call.set.getKey(slot).index();
+            if (ownValues.hasKey(keyIndex)) {
+                heldKey.clear();
+                writeOwnKey(ownValues, keyIndex, heldKey);
+                call.addState(slot, heldKey.toByteArray(), event.offset() - 1);
+            }
+        }
+        call.heldAnswer = answer.readBytes(answer.getRemaining());
+    }
+
+    /** Responds with the answer that {@code call} holds, if there is one. */
+    void releaseAnswer(FeatureCall call) {
+        if (call.heldAnswer != null) {
+            ByteReader answer = new ByteReader(call.heldAnswer);
+            call.heldAnswer = null;
+            readEvent(call, answer);
+            writeFrame(call, answer, null);
+        }
+    }
+
+    private void readEvent(FeatureCall call, ByteReader answer) {
+        head.wrap(answer.getArray(), answer.getOffset(), answer.getRemaining());
         if (call.hasDecision) {
             isRetry = head.readBoolean();
             event = Position.read(head, call.partition);
         } else {
-            AppendAnswer answer = AppendAnswer.read(head, call.partition);
-            Position original = answer.originalPosition();
+            AppendAnswer append = AppendAnswer.read(head, call.partition);
+            Position original = append.originalPosition();
             isRetry = original != null;
-            event = original == null ? answer.position() : original;
+            event = original == null ? append.position() : original;
         }
+    }
 
-        PartitionState state = replicas.findState(call.partition);
-        RecentValues ownValues =
-                state != null && state.getRecentValues().tryOpenEvent(event.offset(), state.getLogTime())
-                        ? state.getRecentValues()
-                        : null;
+    private @Nullable RecentValues findOwnValues(PartitionState state) {
+        RecentValues values = state.getRecentValues();
+        return values.tryOpenEvent(event.offset(), state.getLogTime()) ? values : null;
+    }
+
+    private void writeFrame(FeatureCall call, ByteReader answer, @Nullable RecentValues ownValues) {
         ByteWriter response = call.session.beginResponse();
-        int prefixOffset = Responses.beginAnswer(response, call.requestId);
+        int framePrefixOffset = Responses.beginAnswer(response, call.requestId);
         response.writeVarLong(call.set.getKeyCount());
         for (int slot = 0; slot < call.set.getKeyCount(); slot++) {
-            KeyDefinition key = call.set.getKey(slot);
-            response.writeVarLong(key.index());
-            byte[] secondaryState = key.isSecondary() ? call.findStateBefore(slot, event.offset()) : null;
-            if (secondaryState != null) {
-                response.writeSizedBytes(secondaryState);
-            } else if (ownValues != null && ownValues.hasKey(key.index())) {
-                writeOwnKey(ownValues, key.index(), event, isRetry, response);
-            } else {
-                response.writeVarLong(0);
+            int keyIndex = call.set.getKey(slot).index();
+            int prefixOffset = SizePrefix.beginContent(response.writeVarLong(keyIndex));
+            byte[] content = call.findStateBefore(slot, event.offset());
+            if (content != null) {
+                response.writeBytes(content);
+            } else if (ownValues != null && ownValues.hasKey(keyIndex)) {
+                writeOwnKey(ownValues, keyIndex, response);
             }
+            SizePrefix.endContent(response, prefixOffset);
         }
-        response.writeBytes(array, offset, length).endLengthPrefix(prefixOffset);
+        response.writeBytes(answer.getArray(), answer.getOffset(), answer.getRemaining())
+                .endLengthPrefix(framePrefixOffset);
     }
 
     /** The values of a retry lack what has been acknowledged since its first answer. */
-    private void writeOwnKey(RecentValues values, int keyIndex, Position event, boolean isRetry, ByteWriter response) {
+    private void writeOwnKey(RecentValues values, int keyIndex, ByteWriter output) {
         long asOf = values.getAsOf();
-        long stalenessMillis = isRetry ? measureAgeMillis(asOf) : 0;
-        int prefixOffset = SizePrefix.beginContent(response);
         FeatureAnswer.writeKeyHeader(
-                response, event.partition(), event.epoch(), event.offset() - 1, asOf, stalenessMillis);
-        values.writeValues(keyIndex, response);
-        SizePrefix.endContent(response, prefixOffset);
+                output,
+                event.partition(),
+                event.epoch(),
+                event.offset() - 1,
+                asOf,
+                isRetry ? measureAgeMillis(asOf) : 0);
+        values.writeValues(keyIndex, output);
     }
 
     /** Without a reliable cluster time, the values promise nothing since time 0. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FeatureCall implements ClientSession {
     /**
-     * A state of a secondary key.
+     * A state of a key.
      *
      * @param content the key as it is in a {@link FeatureAnswer}
      * @param maxSourceOffset it reflects no event of the call's partition after this offset
@@ -73,7 +73,7 @@ final class FeatureCall implements ClientSession {
         statesBySlot[slot] = new KeyState(content, maxSourceOffset, statesBySlot[slot]);
     }
 
-    /** Returns the last state of a secondary key that is from before the delta of the event at {@code eventOffset}, or null. */
+    /** Returns the last state of a key that is from before the event at {@code eventOffset}, or null. */
     byte @Nullable [] findStateBefore(int slot, long eventOffset) {
         KeyState state = statesBySlot[slot];
         while (state != null && state.maxSourceOffset >= eventOffset) {

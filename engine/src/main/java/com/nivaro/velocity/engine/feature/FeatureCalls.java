@@ -6,6 +6,7 @@ import com.nivaro.velocity.engine.request.Request;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.feature.FeatureRequestParser;
 import com.nivaro.velocity.processor.feature.FeatureSet;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
@@ -20,6 +21,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 /** The {@link FeatureCall}s of one shard: it queries their secondary keys while their events commit, and joins both results. */
 final class FeatureCalls {
     private final ShardContext context;
+    private final ReplicaLookup replicas;
     private final KeyQueries queries;
     private final FeatureAnswerWriter answerWriter;
 
@@ -43,8 +45,9 @@ final class FeatureCalls {
 
     FeatureCalls(ShardContext context, ReplicaLookup replicas, long firstId) {
         this.context = context;
+        this.replicas = replicas;
         queries = new KeyQueries(context);
-        answerWriter = new FeatureAnswerWriter(context, replicas);
+        answerWriter = new FeatureAnswerWriter(context);
         nextId = firstId;
     }
 
@@ -141,7 +144,7 @@ final class FeatureCalls {
                 && (heldCalls.element().heldAnswer == null || heldCalls.element().deadlineNanos <= nowNanos)) {
             FeatureCall call = heldCalls.remove();
             endCall(call);
-            releaseAnswer(call);
+            answerWriter.releaseAnswer(call);
         }
         return heldCalls.isEmpty() ? Instants.NO_DEADLINE : heldCalls.element().deadlineNanos;
     }
@@ -151,17 +154,26 @@ final class FeatureCalls {
         int start = frames.getOffset();
         FrameType.read(frames.readFrame(frame));
         frame.readVarLong();
+        PartitionState state = replicas.findState(call.partition);
         if (frame.readByte() != Responses.STATUS_OK) {
             endCall(call);
             call.session.beginResponse().writeBytes(frames.getArray(), start, frames.getOffset() - start);
+        } else if (state == null) {
+            // The client's retry gets the values from another replica.
+            endCall(call);
+            Responses.writeError(
+                    call.session.beginResponse(),
+                    call.requestId,
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "the replica has stopped serving its values");
         } else if (call.pendingSlots != 0
                 && nowNanos < call.deadlineNanos
                 && heldCalls.size() < context.config().options().maxPendingRequests()) {
-            call.heldAnswer = frame.readBytes(frame.getRemaining());
+            answerWriter.holdAnswer(call, frame, state);
             heldCalls.add(call);
         } else {
             endCall(call);
-            answerWriter.writeResponse(call, frame.getArray(), frame.getOffset(), frame.getRemaining());
+            answerWriter.writeResponse(call, frame, state);
         }
     }
 
@@ -169,15 +181,7 @@ final class FeatureCalls {
         call.pendingSlots &= ~(1L << slot);
         if (call.pendingSlots == 0) {
             callsById.remove(call.id);
-            releaseAnswer(call);
-        }
-    }
-
-    private void releaseAnswer(FeatureCall call) {
-        byte[] answer = call.heldAnswer;
-        if (answer != null) {
-            call.heldAnswer = null;
-            answerWriter.writeResponse(call, answer, 0, answer.length);
+            answerWriter.releaseAnswer(call);
         }
     }
 }
