@@ -44,7 +44,7 @@ end
 
 local function format_post(path, body)
     return string.format(
-        "POST %s%s HTTP/1.1\r\nHost: velocity\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s",
+        "POST %s%s HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s",
         STREAM_PATH, path, #body, body)
 end
 
@@ -61,7 +61,7 @@ function request()
     -- wrk discards the first request that it generates, so the cards of that request's blocks are incomplete.
     local first_card = (math.floor(batch_size / EVENTS_PER_BLOCK) + 1) * CARDS_PER_BLOCK
     assert(card_count > first_card, "too few events were appended, or some failed, so no card has a known count")
-    return string.format("GET %s/keys/card/%s-%d-%d HTTP/1.1\r\nHost: velocity\r\n\r\n",
+    return string.format("GET %s/keys/card/%s-%d-%d HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n",
         STREAM_PATH, prefix, math.random(thread_count), math.random(first_card, card_count - 1))
 end
 
