@@ -1,5 +1,6 @@
 package com.nivaro.velocity.engine;
 
+import com.nivaro.velocity.processor.aggregate.AggregateMemory;
 import com.nivaro.velocity.protocol.ShardStatus;
 import java.util.List;
 
@@ -15,6 +16,8 @@ public record ShardGauges(List<Replica> replicas, long clockSkewMillis) {
             boolean refusesWrites,
             long secondaryStalenessMillis,
             long keyCount,
+            List<AggregateMemory> aggregates,
+            long retryValueBytes,
             long outboxBytes,
             long outboxAgeNanos,
             long uncheckpointedBytes) {}

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor;
 
+import com.nivaro.velocity.processor.aggregate.AggregateMemory;
 import com.nivaro.velocity.processor.aggregate.RecentValues;
 import com.nivaro.velocity.processor.aggregate.WindowInputLog;
 import com.nivaro.velocity.processor.apply.AnswerSink;
@@ -426,6 +427,15 @@ public final class PartitionState implements AutoCloseable {
      */
     public void prepareReads(long time) {
         components.windows().prepareReads(getLogTime(), time);
+    }
+
+    public List<AggregateMemory> listAggregateMemory() {
+        return AggregateMemory.listAggregates(components.windows());
+    }
+
+    /** Returns the memory of the values for the retries of feature calls. */
+    public long getRetryValueBytes() {
+        return components.windows().getRecentValues().getAllocatedBytes();
     }
 
     /** Returns the number of primary and secondary keys that have window state. */

@@ -136,7 +136,7 @@ final class WindowStoreBenchmark {
     }
 
     private void measurePeak() {
-        long count = Math.max(1_000_000, 10L * cardCount);
+        long count = Math.max(400_000, 10L * cardCount);
         applyCharges(count, PEAK_CHARGE_INTERVAL_MILLIS, true);
         printCosts("peak", count);
     }
@@ -229,19 +229,19 @@ final class WindowStoreBenchmark {
     }
 
     private void sweep() {
-        long startNanos = System.nanoTime();
+        long startNanos = getCpuNanos();
         state.setReadTime(state.getLogTime());
         while (state.sweep()) {
             Thread.onSpinWait();
         }
-        sweepNanos += System.nanoTime() - startNanos;
+        sweepNanos += getCpuNanos() - startNanos;
     }
 
     private long measureEntry(ByteWriter entry) {
         byte[] payload = entry.toByteArray();
-        long startNanos = System.nanoTime();
+        long startNanos = getCpuNanos();
         state.applyEntry(1, payload, 0, null);
-        return System.nanoTime() - startNanos;
+        return getCpuNanos() - startNanos;
     }
 
     private void takeCheckpoint() {

@@ -1,5 +1,7 @@
 package com.nivaro.velocity.cli.admin;
 
+import picocli.CommandLine.Mixin;
+import com.nivaro.velocity.cli.data.SampleOptions;
 import com.nivaro.velocity.cli.common.ClientCommand;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.processor.change.SchemaChanges;
@@ -65,6 +67,9 @@ public final class SchemaCommand {
         @Option(names = "--previous", paramLabel = "F", description = "Also check that FILE can follow the schema F.")
         private @Nullable Path previousFile;
 
+        @Mixin
+        private SampleOptions sample = new SampleOptions();
+
         @Option(names = "--json", description = "Print the result as JSON.")
         private boolean isJson;
 
@@ -74,11 +79,12 @@ public final class SchemaCommand {
             String text = file + " is valid\n";
             try {
                 if (previousFile == null) {
-                    Schema.parse(readFile(file), file.toString());
+ text += sample.describeMemory(Schema.parse(readFile(file), file.toString()), json);
                 } else {
                     Schema previous = Schema.parse(readFile(previousFile), previousFile.toString());
                     Schema next = previous.parseSuccessor(new SchemaSource(readFile(file), false), file.toString());
                     text += SchemaReport.describeChanges(new SchemaChanges(previous, next, List.of()), false, json);
+ text += sample.describeMemory(next, json);
                 }
             } catch (SchemaException mistake) {
                 printMistake(mistake, isJson);

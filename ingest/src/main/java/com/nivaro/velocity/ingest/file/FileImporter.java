@@ -1,5 +1,6 @@
 package com.nivaro.velocity.ingest.file;
 
+import java.util.function.Consumer;
 import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.ingest.AppendPipeline;
@@ -138,6 +139,27 @@ public final class FileImporter {
             }
         }
         return rows;
+    }
+
+    /** Passes the values of each row to {@code consumer}, and throws at the first that is invalid or that it rejects. */
+    public static void readRows(
+            InputStream input, EventFormat format, ImportOptions options, Consumer<@Nullable Object[]> consumer)
+            throws IOException {
+        RowReader reader = new RowReaders(format, options, _ -> {}).openReader(input);
+        while (reader.advanceRow()) {
+            try {
+                @Nullable Object[] values = format.parseRow(reader.readRow(), reader instanceof CsvRowReader);
+                for (int column = 0; column < values.length; column++) {
+                    if (values[column] == null && format.getField(column).required()) {
+                        throw EventFormat.createInputError(format.getField(column).name() + " is required");
+                    }
+                }
+                consumer.accept(values);
+            } catch (VelocityException rejection) {
+                throw new IllegalArgumentException(
+                        "line %s: %s".formatted(reader.getLineNumber(), rejection.getMessage()), rejection);
+            }
+        }
     }
 
     private Map<String, Object> describeValues(@Nullable Object[] values) {

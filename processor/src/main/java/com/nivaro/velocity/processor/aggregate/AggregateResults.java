@@ -117,6 +117,19 @@ public final class AggregateResults {
         }
     }
 
+    /** Returns the memory of each aggregate, by id. Those that have a column in common divide its memory equally. */
+    long[] estimateBytes() {
+        int[] useCounts = new int[columns.getColumns().size()];
+        Arrays.stream(allColumnsByAggregate).flatMapToInt(Arrays::stream).forEach(column -> useCounts[column]++);
+        long[] bytes = new long[aggregates.length];
+        for (int index = 0; index < bytes.length; index++) {
+            for (int column : allColumnsByAggregate[index]) {
+                bytes[index] += columns.estimateBytes(column) / useCounts[column];
+            }
+        }
+        return bytes;
+    }
+
     /** Loads one aggregate of a key. The values of the others become undefined. */
     public void loadAggregate(int index, byte[] array, int keyOffset, int keyLength, long asOf) {
         for (int column : allColumnsByAggregate[index]) {

@@ -231,6 +231,12 @@ public final class ColumnStore implements AutoCloseable {
                 .toArray();
     }
 
+    long estimateBytes(int column) {
+        return column < replayedCount
+                ? store.estimateBytes(slotByColumn[column])
+                : records.estimateBytes(tables[column - replayedCount].state);
+    }
+
     /** Returns the time of the loaded results. */
     long getResultTime() {
         return resultTime;

@@ -62,6 +62,8 @@ public final class EntryApplier {
             if (type == CommandType.APPEND || type == CommandType.GUARDED_APPEND) {
                 Step step = addCommandStep(payload, type, start, start + length, sink);
                 step.streamId = windows.decodePrimaryKey(decoder.wrap(payload, start, length), step.key);
+                streams.getPrefetcher(step.streamId)
+                        .announceKeys(payload, start, start + length, step.key, type == CommandType.GUARDED_APPEND);
             } else if (type != CommandType.KEEP_VALUES) {
                 scheduler.scheduleCommand(type, scheduledBody.wrap(payload, start, length), sink);
             }

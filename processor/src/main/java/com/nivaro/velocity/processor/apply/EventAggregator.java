@@ -107,8 +107,13 @@ final class EventAggregator {
         }
         for (int keyIndex = 1; keyIndex < keys.length; keyIndex++) {
             KeyWindows key = keys[keyIndex];
-            if (key.hasKey(event) && key.loadEvent(event)) {
-                addInput(key, KeyWindows.KIND_EVENT);
+            if (!key.hasKey(event) || !key.loadEvent(event)) {
+                continue;
+            }
+            if (key.getDefinition().isSecondary()) {
+                addDelta(key, KeyWindows.KIND_EVENT);
+            } else {
+                addToLocalKey(key, time, logTime);
             }
         }
     }
@@ -185,6 +190,17 @@ final class EventAggregator {
         PackedText.skip(reader);
         storedKey.keyOffset = reader.getOffset();
         storedKey.keyLength = reader.getRemaining();
+    }
+
+    /** Adds the loaded event without decoding its input. */
+    private void addToLocalKey(KeyWindows key, long time, long logTime) {
+        input.clear();
+        key.writeKey(event, input);
+        inputKey.keyOffset = 0;
+        inputKey.keyLength = input.getSize();
+        inputKey.hash = key.getColumns().getStore().hashKey(input.getArray(), 0, input.getSize());
+        key.addLoadedEvent(inputKey, input.getArray(), time, logTime, false);
+        key.writeInput(KeyWindows.KIND_EVENT, event, inputLog.beginInputs(key.getExpiryTime(time, logTime), logTime));
     }
 
     /** Applies or queues an input with the loaded event and operands. */

@@ -9,6 +9,7 @@ public final class StreamAppliers {
     private final PartitionComponents components;
     private EventApplier[] eventsByStream = {};
     private DecisionApplier[] decisionsByStream = {};
+    private LocalKeyPrefetcher[] prefetchersByStream = {};
 
     public StreamAppliers(PartitionComponents components) {
         this.components = components;
@@ -23,6 +24,10 @@ public final class StreamAppliers {
         return decisionsByStream[streamId];
     }
 
+    LocalKeyPrefetcher getPrefetcher(int streamId) {
+        return prefetchersByStream[streamId];
+    }
+
     /** Must follow each change of the schema. */
     public void followSchema() {
         List<StreamDefinition> streams = components.getSchema().getStreams();
@@ -32,5 +37,8 @@ public final class StreamAppliers {
         decisionsByStream = streams.stream()
                 .map(stream -> new DecisionApplier(stream, components, eventsByStream[stream.id()]))
                 .toArray(DecisionApplier[]::new);
+        prefetchersByStream = streams.stream()
+                .map(stream -> new LocalKeyPrefetcher(stream, components.windows()))
+                .toArray(LocalKeyPrefetcher[]::new);
     }
 }

@@ -47,6 +47,14 @@ public final class KeyStateUpdates {
         }
     }
 
+    public static void skipSnapshot(ByteReader command) {
+        int kind = command.readByte();
+        if (kind != NO_SNAPSHOT) {
+            command.readVarLong();
+            command.skipBytes(kind == OFFSET_ONLY ? 0 : command.readVarInt());
+        }
+    }
+
     /** Consumes the snapshot of {@code command}, and returns the current value of the state of the key of {@code body}. */
     public byte[] resolveSnapshot(DecisionBody body, ByteReader command) {
         int kind = command.readByte();

@@ -128,8 +128,8 @@ public abstract class AggregateTable implements AutoCloseable {
         return window;
     }
 
-    public final long getAllocatedBytes() {
-        return allocator.getAllocatedBytes();
+    public final long getUsedBytes() {
+        return allocator.getUsedBytes();
     }
 
     /** Returns the earliest time at which the window can still be read while log time is {@code logTime}. */

@@ -76,6 +76,10 @@ final class SlidingTotals implements AutoCloseable {
         return keys;
     }
 
+    long getUsedBytes() {
+        return allocator.getUsedBytes();
+    }
+
     long getAllocatedBytes() {
         return allocator.getAllocatedBytes();
     }

@@ -289,6 +289,11 @@ public final class WindowStore implements AutoCloseable {
                 .reduce(records == null ? 0 : records.getFillRatio(), Math::max);
     }
 
+    /** Returns a column's share of the memory that its window uses. */
+    public long estimateBytes(int column) {
+        return getTable(column).estimateBytes(column);
+    }
+
     public long getAllocatedBytes() {
         long allocatedBytes = records == null ? 0 : records.getAllocatedBytes();
         for (WindowTable table : tables) {

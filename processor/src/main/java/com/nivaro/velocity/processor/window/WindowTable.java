@@ -106,6 +106,12 @@ final class WindowTable implements AutoCloseable {
                 + (expiredTotals == null ? 0 : expiredTotals.getAllocatedBytes());
     }
 
+    /** See {@link WindowStore#estimateBytes}. */
+    long estimateBytes(int column) {
+        return listSizes(SlidingTotals::getUsedBytes).sum() / columnCount
+                + (expiredTotals == null ? 0 : expiredTotals.getTable(column - firstColumn).getUsedBytes());
+    }
+
     long getWindowMillis() {
         return windowMillis;
     }

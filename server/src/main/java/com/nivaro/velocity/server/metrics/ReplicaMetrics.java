@@ -1,5 +1,7 @@
 package com.nivaro.velocity.server.metrics;
 
+import java.util.stream.Collectors;
+import com.nivaro.velocity.processor.aggregate.AggregateMemory;
 import com.nivaro.velocity.engine.ShardGauges;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.HashMap;
@@ -57,6 +59,17 @@ final class ReplicaMetrics {
         builder.addIntegerGauges(
                 "velocity_replica_keys", "Keys with window state.", replicas, ShardGauges.Replica::keyCount);
         builder.addIntegerGauges(
+                "velocity_aggregate_memory_bytes",
+                "Memory of an aggregate in this node's replicas, with its share of the keys.",
+                replicas.values().stream()
+                        .flatMap(replica -> replica.aggregates().stream())
+                        .collect(Collectors.toMap(ReplicaMetrics::createLabels, AggregateMemory::bytes, Long::sum)),
+                Long::longValue);
+        builder.addGauge(
+                "velocity_retry_values_memory_bytes",
+                "Memory of the values for the retries of feature calls.",
+                replicas.values().stream().mapToLong(ShardGauges.Replica::retryValueBytes).sum());
+        builder.addIntegerGauges(
                 "velocity_outbox_bytes",
                 "Secondary-key updates that their partitions have not confirmed.",
                 replicas,
@@ -80,6 +93,10 @@ final class ReplicaMetrics {
                                 .average()
                                 .orElse(0)
                         / 1e3);
+    }
+
+    private static Labels createLabels(AggregateMemory memory) {
+        return Labels.of("stream", memory.stream(), "key", memory.key(), "aggregate", memory.aggregate().name());
     }
 
     /** A negative {@code stalenessMillis} means that the replica was never proven current. */

@@ -69,7 +69,7 @@ public final class RecordStore implements KeyRecords {
     public void dropColumn(RecordColumn column) {
         column.section.dropColumn(column);
         followColumns();
-        sweeper.requestPass();
+        requestSweep();
     }
 
     /** Adds the operands that the columns have staged for an event at {@code time}. */
@@ -169,15 +169,24 @@ public final class RecordStore implements KeyRecords {
         return hasDamagedKey;
     }
 
-    /** Returns the column's table, and its share of the records and of their keys, index and free space. */
+    /** Returns the memory that the column's table uses, and its share of the records with their keys and index. */
     public long estimateBytes(RecordColumn column) {
         Section section = column.section;
-        double share = (double) section.countCells(column)
-                / Arrays.stream(section.columns).mapToInt(section::countCells).sum();
-        long contentBytes =
-                Arrays.stream(liveSections).mapToLong(live -> live.storedBytes).sum();
-        return column.table.getAllocatedBytes()
-                + Math.round(share * (double) section.storedBytes / Math.max(1, contentBytes) * getAllocatedBytes());
+        long contentBytes = 0;
+        for (Section stored : sections) {
+            contentBytes += stored.storedBytes;
+        }
+        int cellCount = 0;
+        for (RecordColumn sibling : section.columns) {
+            cellCount += section.countCells(sibling);
+        }
+        double share = (double) section.storedBytes * section.countCells(column) / cellCount / Math.max(1, contentBytes);
+        return column.table.getUsedBytes() + Math.round(share * table.allocator.getUsedBytes());
+    }
+
+    /** Makes the next sweeps visit every record. */
+    public void requestSweep() {
+        sweeper.requestPass();
     }
 
     @Override

@@ -154,6 +154,11 @@ public final class SlabAllocator implements AutoCloseable {
         return allocatedBytes;
     }
 
+    /** Returns the size of all blocks. */
+    public long getUsedBytes() {
+        return usedBytes;
+    }
+
     /** Returns whether less than half of the allocated memory is in blocks. */
     boolean isSparse() {
         return 2 * usedBytes < allocatedBytes;

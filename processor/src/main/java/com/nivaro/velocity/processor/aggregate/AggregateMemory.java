@@ -1,0 +1,32 @@
+package com.nivaro.velocity.processor.aggregate;
+
+import com.nivaro.velocity.processor.definition.AggregateDefinition;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The memory of one aggregate in one partition, with its share of the keys and of what it has in common with other
+ * aggregates. The allocator's free space and the aggregates of a pending schema are not included.
+ *
+ * @param keyCount the number of values of its key name that have any window state
+ */
+public record AggregateMemory(String stream, String key, AggregateDefinition aggregate, long bytes, long keyCount) {
+    /** Its work does not grow with the state. */
+    public static List<AggregateMemory> listAggregates(PartitionWindows windows) {
+        List<AggregateMemory> memories = new ArrayList<>();
+        for (StreamDefinition stream : windows.getSchema().getStreams()) {
+            for (KeyWindows key : windows.listWindows(stream.id())) {
+                long[] bytesByAggregate = key.getResults().estimateBytes();
+                long keyCount = key.getColumns().getStore().getKeyCount();
+                for (AggregateDefinition aggregate : key.getDefinition().aggregates()) {
+                    long bytes = bytesByAggregate[
+                            key.getDefinition().aggregateNames().indexOf(aggregate.name())];
+                    memories.add(
+                            new AggregateMemory(stream.name(), key.getDefinition().name(), aggregate, bytes, keyCount));
+                }
+            }
+        }
+        return memories;
+    }
+}
