@@ -19,6 +19,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives the values of a key's aggregates from the results that a {@link ColumnStore} has loaded. */
 public final class AggregateResults {
+    private static final TableClock[] NO_CLOCKS = {};
+
+    /** What a complete value usually is. Anything else takes the general path. */
+    private enum Shape {
+        SUM,
+        AVERAGE,
+        DISTINCT_COUNT,
+        SELECTED_INTEGER,
+        OTHER
+    }
+
     /** By id; null for one that has been dropped. */
     private final @Nullable AggregateDefinition[] aggregates;
 
@@ -34,9 +45,15 @@ public final class AggregateResults {
     private final Coverage[][] coveragesByAggregate;
 
     private final TableClock[][] clocksByAggregate;
-    private final TableClock[] allClocks;
+    
     private final Coverage[] allCoverages;
     private final KeyDefinition key;
+    private final Shape[] shapes;
+
+    /** By id: the index in the results of the first column, and that of the last column or else the cap. */
+    private final int[] resultIndexes;
+
+    private final int[] shapeArguments;
     private final ByteWriter verbatimValue = new ByteWriter();
 
     public AggregateResults(KeyDefinition key, ColumnStore columns) {
@@ -47,6 +64,10 @@ public final class AggregateResults {
         columnByAggregate = new int[count];
         lastColumnByAggregate = new int[count];
         allColumnsByAggregate = new int[count][0];
+        shapes = new Shape[count];
+        Arrays.fill(shapes, Shape.OTHER);
+        resultIndexes = new int[count];
+        shapeArguments = new int[count];
         coveragesByAggregate = new Coverage[count][0];
         clocksByAggregate = new TableClock[count][0];
         for (AggregateDefinition aggregate : key.aggregates()) {
@@ -55,6 +76,9 @@ public final class AggregateResults {
                     .map(columns.getColumns()::indexOf)
                     .toList();
             aggregates[index] = aggregate;
+            shapes[index] = getShape(aggregate);
+            resultIndexes[index] = columns.getResultIndex(indexes.getFirst());
+            shapeArguments[index] = shapes[index] == Shape.AVERAGE ? columns.getResultIndex(indexes.getLast()) : aggregate.cap();
             clocksByAggregate[index] = indexes.stream().map(columns::getClock).toArray(TableClock[]::new);
             columnByAggregate[index] = indexes.getFirst();
             lastColumnByAggregate[index] = indexes.getLast();
@@ -65,10 +89,6 @@ public final class AggregateResults {
                     .filter(Objects::nonNull)
                     .toArray(Coverage[]::new);
         }
-        allClocks = Arrays.stream(clocksByAggregate)
-                .flatMap(Arrays::stream)
-                .distinct()
-                .toArray(TableClock[]::new);
         allCoverages = Arrays.stream(coveragesByAggregate)
                 .flatMap(Arrays::stream)
                 .distinct()
@@ -77,7 +97,7 @@ public final class AggregateResults {
 
     /** Leaves out the {@link InexactColumns}, which no backfill corrects and no pending version waits for. */
     public List<SchemaProgress.IncompleteAggregate> listIncompleteAggregates(long asOf) {
-        if (areComplete(allClocks, allCoverages, asOf)) {
+        if (haveAllEvents(asOf)) {
             return List.of();
         }
         List<SchemaProgress.IncompleteAggregate> incomplete = new ArrayList<>();
@@ -100,7 +120,12 @@ public final class AggregateResults {
         answer.writeVarLong(aggregates.length);
         boolean areAllComplete = areAllComplete(columns.getResultTime());
         for (int index = 0; index < aggregates.length; index++) {
-            writeValue(index, areAllComplete, answer);
+            if (areAllComplete && isInteger(index)) {
+                long low = columns.getResults()[resultIndexes[index]];
+                AggregateValues.writeInteger(answer, low, low >> 63);
+            } else {
+                writeValue(index, areAllComplete, answer);
+            }
         }
     }
 
@@ -179,7 +204,12 @@ public final class AggregateResults {
     }
 
     private boolean areAllComplete(long asOf) {
-        return columns.inexactColumns.isEmpty() && areComplete(allClocks, allCoverages, asOf);
+        return columns.inexactColumns.isEmpty() && haveAllEvents(asOf);
+    }
+
+    /** The result can also be false because of a column that only a pending version has. */
+    private boolean haveAllEvents(long asOf) {
+        return asOf >= columns.getStore().getLatestCompletionTime() && areComplete(NO_CLOCKS, allCoverages, asOf);
     }
 
     /** Returns the time from which no accepted data loss affects the aggregate, or 0. */
@@ -238,33 +268,46 @@ public final class AggregateResults {
         }
     }
 
+    private static Shape getShape(AggregateDefinition aggregate) {
+        return switch (aggregate.function()) {
+            case COUNT, SUM -> Shape.SUM;
+            case AVG -> Shape.AVERAGE;
+            case COUNT_DISTINCT -> Shape.DISTINCT_COUNT;
+            case MIN, MAX, FIRST, LAST, STDDEV ->
+                aggregate.getValueClass() == Long.class ? Shape.SELECTED_INTEGER : Shape.OTHER;
+        };
+    }
+
+    /** Returns whether the loaded value is the integer in the low word of its result. */
+    private boolean isInteger(int index) {
+        Shape shape = shapes[index];
+        if (shape == Shape.OTHER) {
+            return false;
+        }
+        long low = columns.getResults()[resultIndexes[index]];
+        long high = columns.getResults()[resultIndexes[index] + 1];
+        return shape == Shape.SUM
+                ? high == low >> 63
+                : shape == Shape.DISTINCT_COUNT ? low <= shapeArguments[index] : shape == Shape.SELECTED_INTEGER && high != 0;
+    }
+
     /** Writes a complete value if it is a small integer or an average. */
     private boolean tryWriteCompactValue(int index, ByteWriter writer) {
-        AggregateDefinition aggregate = aggregates[index];
-        if (aggregate == null) {
-            return false;
-        }
-        long low = columns.getLowResult(columnByAggregate[index]);
-        long high = columns.getHighResult(columnByAggregate[index]);
-        boolean isInteger;
-        switch (aggregate.function()) {
-            case AVG -> {
-                long count = columns.getLowResult(lastColumnByAggregate[index]);
-                boolean fits = high == low >> 63 && count != 0 && CompactValues.isPayload(count);
-                if (fits) {
-                    CompactValues.writeAverage(low, count, writer);
-                }
-                return fits;
+        long[] results = columns.getResults();
+        if (shapes[index] == Shape.AVERAGE) {
+            long sum = results[resultIndexes[index]];
+            long count = results[shapeArguments[index]];
+            boolean fits = results[resultIndexes[index] + 1] == sum >> 63 && count != 0 && CompactValues.isPayload(count);
+            if (fits) {
+                CompactValues.writeAverage(sum, count, writer);
             }
-            case COUNT, SUM -> isInteger = high == 0;
-            case COUNT_DISTINCT -> isInteger = low <= aggregate.cap();
-            default -> isInteger = high != 0 && aggregate.getValueClass() == Long.class;
+            return fits;
         }
-        if (!isInteger || !CompactValues.isPayload(low)) {
-            return false;
+        boolean fits = isInteger(index) && CompactValues.isPayload(results[resultIndexes[index]]);
+        if (fits) {
+            CompactValues.writeInteger(results[resultIndexes[index]], columns.getResultTime(), writer);
         }
-        CompactValues.writeInteger(low, columns.getResultTime(), writer);
-        return true;
+        return fits;
     }
 
     private static void writeValueOfNoEvents(AggregateFunction function, ByteWriter answer) {

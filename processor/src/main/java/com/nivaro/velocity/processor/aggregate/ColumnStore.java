@@ -45,6 +45,7 @@ public final class ColumnStore implements AutoCloseable {
     private final WindowStore store;
     private final RecordStore records;
     private final ColumnTable[] tables;
+    private final OperandStager stager;
     private final WindowKey tableKey = new WindowKey();
 
     /** For each column, its index in the store, or an index after those of the store. */
@@ -83,16 +84,25 @@ public final class ColumnStore implements AutoCloseable {
         Arrays.stream(replayedSlots).forEach(liveSlots::set);
         store.retainColumns(liveSlots, getTables());
         for (int index = 0; index < tables.size(); index++) {
-            tables.get(index).state.setResultIndex(2 * slotByColumn[replayedCount + index]);
+            RecordColumn state = tables.get(index).state;
+            state.section().setResultIndex(state, 2 * slotByColumn[replayedCount + index]);
         }
+        stager = new OperandStager(replayedCount, tables.stream().map(table -> table.state).toList());
     }
 
-    public static ColumnStore createEmpty(KeyDefinition key, Collection<Column> requiredColumns, long hashSeed) {
+    /**
+     * @param prefersRecords whether short exact windows join the records, if the key has any. That saves a table per window,
+     *     but changes the stored format, so it needs feature level 3.
+     */
+    public static ColumnStore createEmpty(
+            KeyDefinition key, Collection<Column> requiredColumns, boolean prefersRecords, long hashSeed) {
         List<Column> columns = requiredColumns.stream()
                 .distinct()
                 .sorted(Comparator.comparingLong(ColumnStore::getReplayedMillis))
                 .toList();
-        int replayedCount = (int) columns.stream().filter(Column::isReplayed).count();
+        int replayedCount = prefersRecords && !columns.stream().allMatch(Column::isReplayed)
+                ? 0
+                : (int) columns.stream().filter(Column::isReplayed).count();
         WindowStore store = new WindowStore(groupByWindow(columns.subList(0, replayedCount)), hashSeed);
         // The keys with one prefix are in one partition only if they are local.
         RecordStore records =
@@ -137,7 +147,7 @@ public final class ColumnStore implements AutoCloseable {
                 .toList();
         nextColumns.addAll(addedColumns);
         for (RecordColumn state : SectionPlanner.addColumns(addedColumns, true, records)) {
-            nextTables.add(new ColumnTable(state, new Coverage(state.getTable().getWindow(), sourceCount, generation)));
+            nextTables.add(new ColumnTable(state, new Coverage(state.table().getWindow(), sourceCount, generation)));
         }
         return new ColumnStore(
                 List.copyOf(nextColumns),
@@ -288,11 +298,7 @@ public final class ColumnStore implements AutoCloseable {
         if (tables.length == 0 || key.isSuperseded) {
             return;
         }
-        for (int column = replayedCount; column < columns.size(); column++) {
-            if (event.isInColumn(column)) {
-                stageOperand(column, time, event, false);
-            }
-        }
+        stager.stageEvent(event, time);
         addStagedValues(key, array, time, logTime);
         if (loadsResults) {
             loadTableResults(logTime);
@@ -365,7 +371,9 @@ public final class ColumnStore implements AutoCloseable {
                     && isCorrected(column, before, after)) {
                 long high = after.getNumber(column) < before.getNumber(column) ? -1 : 0;
                 long low = after.getNumber(column) - before.getNumber(column);
-                tables[column - replayedCount].state.stageNumber(time, low, high, false);
+                RecordColumn state = tables[column - replayedCount].state;
+                state.table().getClock().getEventTimes().addTime(time);
+                state.section().stageNumber(state.cell(), low, high);
             }
         }
         addStagedValues(key, array, time, logTime);
@@ -402,6 +410,15 @@ public final class ColumnStore implements AutoCloseable {
             tableKey.wrap(hash, array, keyOffset, keyLength);
             records.loadResult(tables[column - replayedCount].state, tableKey, asOf, results);
         }
+    }
+
+    /** Returns the array of the loaded results, which has the two longs of a column at {@link #getResultIndex}. */
+    long[] getResults() {
+        return results;
+    }
+
+    int getResultIndex(int column) {
+        return 2 * slotByColumn[column];
     }
 
     long getLowResult(int column) {
@@ -443,12 +460,11 @@ public final class ColumnStore implements AutoCloseable {
         if (table.isDropped()) {
             return;
         }
-        if (columns.get(column).isText()) {
-            int offset = event.getTextOffset(column);
-            table.state.stageText(time, event.getTextArray(), offset, event.getTextLength(column), isBackfilled);
-        } else {
-            long value = event.getNumber(column);
-            table.state.stageNumber(time, value, value >> 63, isBackfilled);
+        RecordColumn state = table.state;
+        state.table().getClock().getEventTimes().addTime(time);
+        OperandStager.stageOperand(state.section(), state.cell(), columns.get(column).isText(), event, column);
+        if (isBackfilled) {
+            state.section().markBackfilled();
         }
     }
 

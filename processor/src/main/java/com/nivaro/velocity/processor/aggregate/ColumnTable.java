@@ -19,7 +19,7 @@ final class ColumnTable {
 
     ColumnTable(RecordColumn state, @Nullable Coverage coverage) {
         this.state = state;
-        table = state.getTable();
+        table = state.table();
         this.coverage = coverage;
     }
 

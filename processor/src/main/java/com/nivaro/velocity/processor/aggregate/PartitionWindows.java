@@ -103,7 +103,7 @@ public final class PartitionWindows implements AutoCloseable {
     private void changeSchema(long previousRevision, Schema next) {
         for (AggregateHistory.Entry entry : next.getHistory().entries()) {
             if (entry.revision() > previousRevision) {
-                changeColumns(next.getStreams().get(entry.streamId()).keys().get(entry.keyIndex()), entry);
+                changeColumns(next, entry);
             }
         }
         List<KeyWindows> allWindows = new ArrayList<>();
@@ -475,7 +475,8 @@ public final class PartitionWindows implements AutoCloseable {
     }
 
     /** Only the columns that a stream begins with have all its events, so only those can use the shared store. */
-    private void changeColumns(KeyDefinition key, AggregateHistory.Entry entry) {
+    private void changeColumns(Schema next, AggregateHistory.Entry entry) {
+        KeyDefinition key = getKey(next, entry);
         if (key.streamId() == layoutsByStream.size()) {
             layoutsByStream.add(new ArrayList<>());
             layoutIdsByStream.add(new ArrayList<>());
@@ -489,8 +490,8 @@ public final class PartitionWindows implements AutoCloseable {
         if (key.index() == layoutIds.size()) {
             layoutIds.add(layouts.size());
             columns = entry.isInitial()
-                    ? ColumnStore.createEmpty(key, required, hashSeed)
-                    : ColumnStore.createEmpty(key, List.of(), hashSeed)
+                    ? ColumnStore.createEmpty(key, required, prefersRecords(next, key), hashSeed)
+                    : ColumnStore.createEmpty(key, List.of(), false, hashSeed)
                             .createSuccessor(required, List.of(), countSources(key));
         } else {
             ColumnStore previous = layouts.get(layoutIds.get(key.index())).getColumns();
@@ -501,6 +502,22 @@ public final class PartitionWindows implements AutoCloseable {
             columns = previous.createSuccessor(required, entry.rebuiltColumns(), countSources(key));
         }
         layouts.add(new KeyWindows(key.withAggregates(List.of()), layouts.size(), columns, countSources(key)));
+    }
+
+    private static KeyDefinition getKey(Schema schema, AggregateHistory.Entry entry) {
+        return schema.getStreams().get(entry.streamId()).keys().get(entry.keyIndex());
+    }
+
+    /**
+     * A stream that began with a local key is of feature level 3. A secondary key such as a merchant often has more events
+     * than a record holds, and so keeps its running totals.
+     */
+    private static boolean prefersRecords(Schema schema, KeyDefinition key) {
+        return !key.isSecondary()
+                && schema.getHistory().entries().stream()
+                        .anyMatch(entry -> entry.streamId() == key.streamId()
+                                && entry.isInitial()
+                                && getKey(schema, entry).isLocal());
     }
 
     private int countSources(KeyDefinition key) {

@@ -1,5 +1,7 @@
 package com.nivaro.velocity.processor.aggregate;
 
+import com.nivaro.velocity.processor.window.AggregateTable;
+import com.nivaro.velocity.processor.window.EventTimes;
 import com.nivaro.velocity.processor.definition.AggregateFunction;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.processor.window.record.DistinctSection;
@@ -34,7 +36,11 @@ final class SectionPlanner {
         }
     }
 
+    private static final Comparator<Column> BY_WINDOW_LENGTH =
+            Comparator.comparingLong(column -> column.window().getTypicalLengthMillis());
+
     private final boolean isAdded;
+    private final Map<Column.Condition, EventTimes> timesByCondition = new HashMap<>();
 
     private SectionPlanner(boolean isAdded) {
         this.isAdded = isAdded;
@@ -48,17 +54,31 @@ final class SectionPlanner {
         for (List<Cell> cells : planner.groupCells(planner.listCells(columns))) {
             Section section = planner.createSection(records.getSectionCount() + sections.size(), cells);
             sections.add(section);
+            Map<Column, Integer> cellByColumn = new LinkedHashMap<>();
             int valueCell = 0;
             for (Cell cell : cells) {
                 for (Column column : cell.columns) {
-                    stateByColumn.put(
-                            column, section.addColumn(column.createTable(isAdded), getValueKind(column), valueCell));
+                    cellByColumn.put(column, valueCell);
                 }
                 valueCell += cell.getWidth();
             }
+            cellByColumn.entrySet().stream()
+                    .sorted(Map.Entry.comparingByKey(BY_WINDOW_LENGTH))
+                    .forEach(entry -> stateByColumn.put(
+                            entry.getKey(),
+                            section.addColumn(
+                                    planner.createTable(entry.getKey()), getValueKind(entry.getKey()), entry.getValue())));
         }
         records.addSections(sections);
         return columns.stream().map(stateByColumn::get).toList();
+    }
+
+    private AggregateTable createTable(Column column) {
+        AggregateTable table = column.createTable(isAdded);
+        if (!isAdded) {
+            table.getClock().shareEventTimes(timesByCondition.computeIfAbsent(column.condition(), _ -> new EventTimes()));
+        }
+        return table;
     }
 
     private List<Cell> listCells(List<Column> columns) {
@@ -68,8 +88,7 @@ final class SectionPlanner {
                 .stream()
                 .map(sharing -> new Cell(
                         sharing.stream()
-                                .max(Comparator.comparingLong(
-                                        column -> column.window().getTypicalLengthMillis()))
+                                .max(BY_WINDOW_LENGTH)
                                 .orElseThrow(),
                         sharing))
                 .toList();
@@ -119,7 +138,7 @@ final class SectionPlanner {
             return new FirstLastSection(id, column.window(), isLast, isAdded, sumWidths(cells));
         }
         return column.function() == AggregateFunction.COUNT_DISTINCT
-                ? new DistinctSection(id, column.window(), column.cap())
+                ? new DistinctSection(id, column.window(), column.cap(), column.isText())
                 : new ExtremumSection(id, column.window(), column.function() == AggregateFunction.MAX);
     }
 

@@ -58,6 +58,12 @@ public abstract class AggregateTable implements AutoCloseable {
             }
             prefetcher.drainQueue();
         }
+        for (AggregateTable table : tables) {
+            if (table.trees.getKeys().getKeyCount() > 0) {
+                table.prefetchEntryBlocks(hashCount, prefetcher);
+            }
+        }
+        prefetcher.drainQueue();
     }
 
     /** Adds a number, unless {@code time} has expired at {@code logTime}. Only a sum uses {@code high}. */
@@ -121,7 +127,7 @@ public abstract class AggregateTable implements AutoCloseable {
 
     /** Returns null unless the key has an entry after {@code cutoff}. The table must not change until the cursor is closed. */
     public final @Nullable EntryCursor openEntries(WindowKey key, long cutoff) {
-        return trees.tryOpenKey(key, cutoff) ? new TreeCursor(this) : null;
+        return trees.tryOpenKey(key, cutoff) ? createCursor(cutoff) : null;
     }
 
     public final TimeWindow getWindow() {
@@ -184,6 +190,29 @@ public abstract class AggregateTable implements AutoCloseable {
     /** Returns false for an entry that is equivalent to no entry. */
     boolean affectsResults(long address) {
         return true;
+    }
+
+    /** Queues what the entries of the keys that have just been prefetched refer to. */
+    void prefetchEntryBlocks(int keyCount, Prefetcher prefetcher) {}
+
+    /** Returns a cursor that closes the open key, which has an entry after {@code cutoff}. */
+    EntryCursor createCursor(long cutoff) {
+        return new TreeCursor(this);
+    }
+
+    /**
+     * Writes entries of the open key from the sort key {@code nextEntry} on, and returns whether they are the last. Otherwise
+     * {@code snapshot} has reached {@code endSize}, and {@code nextEntry} is that of the next call.
+     */
+    boolean writeEntries(long[] nextEntry, int endSize, ByteWriter snapshot) {
+        long address = entries.findCeiling(nextEntry);
+        for (; address != NONE && snapshot.getSize() < endSize; address = entries.findNext(address)) {
+            writeEntry(address, snapshot);
+        }
+        if (address != NONE) {
+            entries.copySortKey(address, nextEntry);
+        }
+        return address == NONE;
     }
 
     /** Writes an entry for {@link #restoreEntries}. */

@@ -4,6 +4,11 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 
 /** Reads the entries of one key in one column, by rising sort key. A sort key has three longs, of which the first is the time. */
 public interface EntryCursor extends AutoCloseable {
+    /** Returns the work per entry, relative to that of reading one from a tree. */
+    default int getEntryCost() {
+        return 1;
+    }
+
     /** Selects the first entry whose sort key is at least {@code sortKey}, and returns whether there is one. */
     boolean trySeekEntry(long[] sortKey);
 

@@ -65,7 +65,7 @@ public final class EntryRange {
             }
             int previousSize = writer.getSize();
             entries.writeSignificantEntry(writer);
-            cost += 1 + (writer.getSize() - previousSize) / BYTES_PER_COST_UNIT;
+            cost += entries.getEntryCost() + (writer.getSize() - previousSize) / BYTES_PER_COST_UNIT;
         }
         return new Slice(this, cost, null);
     }

@@ -63,15 +63,7 @@ public final class SnapshotCursor {
         }
         KeyRecord.writeKey(records.getAddress(id), writer);
         writer.writeVarLong(tableIndex);
-        int endSize = writer.getSize() + MAX_SLICE_BYTES;
-        long entry = table.entries.findCeiling(nextEntry);
-        for (; entry != NONE && writer.getSize() < endSize; entry = table.entries.findNext(entry)) {
-            table.writeEntry(entry, writer);
-        }
-        if (entry != NONE) {
-            isKeyIncomplete = true;
-            table.entries.copySortKey(entry, nextEntry);
-        }
+        isKeyIncomplete = !table.writeEntries(nextEntry, writer.getSize() + MAX_SLICE_BYTES, writer);
         table.trees.closeUnchanged();
         return true;
     }

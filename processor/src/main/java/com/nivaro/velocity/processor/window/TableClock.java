@@ -3,23 +3,16 @@ package com.nivaro.velocity.processor.window;
 import com.nivaro.velocity.processor.window.tree.Descriptor;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Lets one table continue after log time has been set back. The table may have freed events that its window covers
  * again, so it stays at the earliest time whose window excludes them all, and is incomplete until log time gets there.
  */
 public final class TableClock {
-    private static final long MIN_GAP_MILLIS = TimeUnit.MINUTES.toMillis(10);
-
     private final TimeWindow window;
     private long completionTime;
-    private long latestEventTime = -1;
-
-    /** No event has a time strictly between these two. The gap separates the events that a wrong clock has dated. */
-    private long gapStart;
-
-    private long gapEnd;
+    private EventTimes eventTimes = new EventTimes();
+    private Runnable changeListener = () -> {};
 
     TableClock(TimeWindow window) {
         this.window = window;
@@ -37,13 +30,13 @@ public final class TableClock {
 
     public void setCompletionTime(long time) {
         completionTime = time;
+        changeListener.run();
     }
 
     /** Returns the completion time after log time goes back from {@code fromTime} to {@code toTime}. */
     public long computeCompletionTime(long fromTime, long toTime) {
         long high = getTime(fromTime);
-        long cutoff = window.getCutoff(high);
-        long freedTime = cutoff > gapStart && cutoff < gapEnd ? gapStart : Math.min(cutoff, latestEventTime);
+        long freedTime = eventTimes.getLatestTimeThrough(window.getCutoff(high));
         for (long low = toTime; low < high; ) {
             long middle = low + (high - low) / 2;
             if (window.getCutoff(middle) >= freedTime) {
@@ -57,19 +50,30 @@ public final class TableClock {
 
     /** For a checkpoint without this state: the table may have had events of any time through {@code time}. */
     public void assumeEventsThrough(long time) {
-        latestEventTime = time;
+        eventTimes.assumeEventsThrough(time);
     }
 
     public void writeCheckpoint(ByteWriter metadata) {
-        metadata.writeVarLong(completionTime).writeSignedVarLong(latestEventTime);
-        metadata.writeSignedVarLong(gapStart).writeSignedVarLong(gapEnd);
+        eventTimes.writeCheckpoint(metadata.writeVarLong(completionTime));
     }
 
     public void restoreCheckpoint(ByteReader metadata) {
-        completionTime = Math.clamp(metadata.readVarLong(), 0, Descriptor.MAX_TIME);
-        latestEventTime = metadata.readSignedVarLong();
-        gapStart = metadata.readSignedVarLong();
-        gapEnd = metadata.readSignedVarLong();
+        setCompletionTime(Math.clamp(metadata.readVarLong(), 0, Descriptor.MAX_TIME));
+        eventTimes.restoreCheckpoint(metadata);
+    }
+
+    public EventTimes getEventTimes() {
+        return eventTimes;
+    }
+
+    /** For a new table that takes the same events as the others that have {@code times}. */
+    public void shareEventTimes(EventTimes times) {
+        eventTimes = times;
+    }
+
+    /** Sets what follows each change of the completion time. */
+    void setChangeListener(Runnable listener) {
+        changeListener = listener;
     }
 
     TimeWindow getWindow() {
@@ -82,19 +86,7 @@ public final class TableClock {
     }
 
     /** Records an event, also one that has expired. */
-    public void addEventTime(long time) {
-        if (time > latestEventTime) {
-            if (time - latestEventTime > MIN_GAP_MILLIS) {
-                gapStart = latestEventTime;
-                gapEnd = time;
-            }
-            latestEventTime = time;
-        } else if (time < gapEnd && time > gapStart) {
-            if (time - gapStart <= gapEnd - time) {
-                gapStart = time;
-            } else {
-                gapEnd = time;
-            }
-        }
+    void addEventTime(long time) {
+        eventTimes.addTime(time);
     }
 }

@@ -127,6 +127,16 @@ final class TreeTable {
         }
     }
 
+    /** Returns the first entry of a key that {@link #prefetchKeys} has found, or {@link SortedEntries#NONE}. Its root is a leaf. */
+    long findPrefetchedEntry(int position) {
+        int id = keys.getPrefetchedId(position);
+        if (id == RecordPool.NO_ID || isInline(keys.getContent(id))) {
+            return NONE;
+        }
+        entries.selectTree(getLong(keys.getContent(id) + VALUE_OFFSET));
+        return entries.getOnlyEntry();
+    }
+
     boolean sweepSlice(long logTime, long cutoff) {
         return sweeper.sweepSlice(logTime, cutoff);
     }

@@ -47,6 +47,8 @@ public final class WindowStore implements AutoCloseable {
     private long readTime = Long.MIN_VALUE;
     private long earlierWindowMillis;
     private boolean keepsExpiredEntries;
+    private long clockChangeCount;
+    private long latestCompletionTime;
     private boolean isClosed;
 
     public WindowStore(List<WindowSpec> windows, long hashSeed) {
@@ -66,6 +68,7 @@ public final class WindowStore implements AutoCloseable {
             firstColumn += windows.get(index).columnCount();
         }
         columnCount = firstColumn;
+        watchClocks();
     }
 
     /** The store then also prefetches, sweeps, measures and closes these records. */
@@ -89,6 +92,7 @@ public final class WindowStore implements AutoCloseable {
                 .filter(table -> table.hasAnyColumn(liveColumns))
                 .toArray(WindowTable[]::new);
         otherTables = aggregateTables.toArray(AggregateTable[]::new);
+        watchClocks();
     }
 
     /**
@@ -97,6 +101,7 @@ public final class WindowStore implements AutoCloseable {
      */
     public void setKeepsExpiredEntries(boolean keepsEntries) {
         keepsExpiredEntries = keepsEntries;
+        clockChangeCount++;
         Arrays.stream(tables).forEach(table -> table.setKeepsExpiredEntries(keepsEntries));
         Arrays.stream(otherTables).forEach(table -> table.setKeepsExpiredEntries(keepsEntries));
     }
@@ -124,6 +129,16 @@ public final class WindowStore implements AutoCloseable {
                         Arrays.stream(tables).map(WindowTable::getClock),
                         Arrays.stream(otherTables).map(AggregateTable::getClock))
                 .toList();
+    }
+
+    /** Returns a number that changes with every completion time, and with {@link #keepsExpiredEntries}. */
+    public long getClockChangeCount() {
+        return clockChangeCount;
+    }
+
+    /** Returns the latest completion time of any table. */
+    public long getLatestCompletionTime() {
+        return latestCompletionTime;
     }
 
     /** Returns the clock of a window of exact totals. Windows of equal length have equal clocks. */
@@ -317,6 +332,16 @@ public final class WindowStore implements AutoCloseable {
         for (AggregateTable table : otherTables) {
             table.close();
         }
+    }
+
+    private void watchClocks() {
+        List<TableClock> clocks = listClocks();
+        Runnable listener = () -> {
+            clockChangeCount++;
+            latestCompletionTime = clocks.stream().mapToLong(TableClock::getCompletionTime).max().orElse(0);
+        };
+        clocks.forEach(clock -> clock.setChangeListener(listener));
+        listener.run();
     }
 
     private Stream<KeyTable> streamTotalsKeyTables() {

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.aggregate;
 
+import com.nivaro.velocity.processor.window.DistinctTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.processor.Requests;
@@ -157,7 +158,7 @@ class RecordStorePropertyTest {
             case COUNT_DISTINCT, FIRST, LAST -> random.nextBoolean() ? NUMBER : TEXT;
             default -> NUMBER;
         };
-        int cap = function == AggregateFunction.COUNT_DISTINCT ? pick(random, List.of(1, 20, 127, 1000)) : 0;
+        int cap = function == AggregateFunction.COUNT_DISTINCT ? pick(random, List.of(1, 63, 64, 100, 1400, 1401)) : 0;
         return new Column(function, field, Column.Condition.ALWAYS, pick(random, WINDOWS), cap);
     }
 
@@ -191,14 +192,14 @@ class RecordStorePropertyTest {
             isAdded = random.nextBoolean();
             extremeValueInterval = pick(random, List.of(100, 3000, 1_000_000));
             expectedTables =
-                    columns.stream().map(column -> column.createTable(isAdded)).toList();
+                    columns.stream().map(column -> column.cap() > 0 ? new DistinctTable(column.window(), column.cap()) : column.createTable(isAdded)).toList();
             expectedStore = new WindowStore(List.of(), expectedTables, 1);
             store = new WindowStore(List.of(), 1);
             records = new RecordStore(store, random.nextInt(2));
             store.attachRecords(records);
             states = SectionPlanner.addColumns(columns, isAdded, records);
             store.retainColumns(
-                    new BitSet(), states.stream().map(RecordColumn::getTable).toList());
+                    new BitSet(), states.stream().map(RecordColumn::table).toList());
             boolean keepsExpiredEntries = random.nextBoolean();
             List.of(store, expectedStore).forEach(each -> each.setKeepsExpiredEntries(keepsExpiredEntries));
         }
@@ -215,12 +216,16 @@ class RecordStorePropertyTest {
             for (int index = 0; index < columns.size(); index++) {
                 AggregateTable expected = expectedTables.get(index);
                 expected.setBackfilled(isBackfilled);
+                RecordColumn state = states.get(index);
+                if (isBackfilled) {
+                    state.section().markBackfilled();
+                }
                 if (columns.get(index).isText()) {
-                    states.get(index).stageText(time, text, 0, text.length, isBackfilled);
+                    state.section().stageText(state.cell(), text, 0, text.length);
                     expected.addText(key, time, text, 0, text.length, logTime);
                 } else {
                     long value = columns.get(index).field() == null ? 1 : number;
-                    states.get(index).stageNumber(time, value, value >> 63, isBackfilled);
+                    state.section().stageNumber(state.cell(), value, value >> 63);
                     expected.addNumber(key, time, value, value >> 63, logTime);
                 }
             }
@@ -234,7 +239,7 @@ class RecordStorePropertyTest {
             long asOf = logTime + (random.nextBoolean() ? 0 : random.nextInt(10_000));
             long[] results = new long[2 * columns.size()];
             for (int index = 0; index < columns.size(); index++) {
-                states.get(index).setResultIndex(2 * index);
+                states.get(index).section().setResultIndex(states.get(index), 2 * index);
             }
             records.loadResults(key, asOf, results);
             for (int index = 0; index < columns.size(); index++) {
@@ -243,9 +248,9 @@ class RecordStorePropertyTest {
                 long[] expectedResults = new long[results.length];
                 expected.loadResult(key, asOf, expectedResults, 2 * index);
                 String expectedResult = describeResult(index, expected, expectedResults);
-                assertThat(describeResult(index, state.getTable(), results)).isEqualTo(expectedResult);
+                assertThat(describeResult(index, state.table(), results)).isEqualTo(expectedResult);
                 records.loadResult(state, key, asOf, results);
-                assertThat(describeResult(index, state.getTable(), results)).isEqualTo(expectedResult);
+                assertThat(describeResult(index, state.table(), results)).isEqualTo(expectedResult);
 
                 long cutoff = expected.getWindow().getCutoff(expected.getRetentionTime(logTime));
                 assertThat(encodeEntries(cutoff, () -> records.openEntries(state, key, cutoff)))

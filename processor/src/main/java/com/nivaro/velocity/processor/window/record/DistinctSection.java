@@ -9,17 +9,19 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 /** The entries of one {@link DistinctTable}: a row is (latest bucket of a value, two words of the value), sorted by all three. */
 public final class DistinctSection extends Section {
     /** An event scans the rows for its value. */
-    private static final int MAX_ROW_COUNT = 128;
+    private static final int MAX_ROW_COUNT = 64;
 
     private static final int FIRST_WORD_CELL = 1;
     private static final int SECOND_WORD_CELL = 2;
 
     private final int cap;
+    private final boolean isText;
     private final TextWords textWords = new TextWords();
 
-    public DistinctSection(int id, TimeWindow window, int cap) {
+    public DistinctSection(int id, TimeWindow window, int cap, boolean isText) {
         super(id, window, getBucketUnitMillis(window), 2, MAX_ROW_COUNT);
         this.cap = cap;
+        this.isText = isText;
     }
 
     @Override
@@ -31,11 +33,11 @@ public final class DistinctSection extends Section {
 
     @Override
     boolean tryMergeRow(Rows rows, long rowTime, boolean isSnapshot) {
-        loadCells(columns[0], rowTime, isSnapshot);
-        int removedRow = rows.getRowCount() - 1;
-        while (removedRow >= 0 && !hasValue(rows, removedRow)) {
-            removedRow--;
-        }
+        loadCells(rowTime, isSnapshot);
+        int removedRow = rows.getRowCount();
+        do {
+            removedRow = rows.findRowBefore(removedRow, FIRST_WORD_CELL, cells[FIRST_WORD_CELL]);
+        } while (removedRow >= 0 && rows.getCell(removedRow, SECOND_WORD_CELL) != cells[SECOND_WORD_CELL]);
         if (removedRow >= 0 && rows.getTime(removedRow) >= rowTime) {
             return true;
         }
@@ -52,8 +54,8 @@ public final class DistinctSection extends Section {
     }
 
     @Override
-    void computeResult(Rows rows, int firstRow, RecordColumn column, long[] results) {
-        results[column.resultIndex] = (long) rows.getRowCount() - firstRow;
+    void computeResult(Rows rows, int firstRow, int columnIndex, long[] results) {
+        results[resultIndexes[columnIndex]] = (long) rows.getRowCount() - firstRow;
     }
 
     @Override
@@ -66,25 +68,20 @@ public final class DistinctSection extends Section {
     @Override
     long readEntry(RecordColumn column, ByteReader snapshot) {
         long time = snapshot.readVarLong();
-        column.low = snapshot.readSignedVarLong();
-        column.high = snapshot.readSignedVarLong();
+        stageNumber(FIRST_WORD_CELL, snapshot.readSignedVarLong(), snapshot.readSignedVarLong());
         return time;
     }
 
-    private void loadCells(RecordColumn column, long rowTime, boolean isSnapshot) {
+    private void loadCells(long rowTime, boolean isSnapshot) {
+        long low = operands[2 * FIRST_WORD_CELL];
+        long high = operands[2 * FIRST_WORD_CELL + 1];
         cells[Rows.TIME_CELL] = rowTime;
-        if (column.kind == RecordColumn.ValueKind.TEXT && !isSnapshot) {
-            ByteReader text = column.text;
-            textWords.encodeText(text.getArray(), text.getOffset(), text.getRemaining(), cells, FIRST_WORD_CELL);
+        if (isText && !isSnapshot) {
+            textWords.encodeText(textArray, (int) low, (int) high, cells, FIRST_WORD_CELL);
         } else {
-            cells[FIRST_WORD_CELL] = column.low;
-            cells[SECOND_WORD_CELL] = isSnapshot ? column.high : 0;
+            cells[FIRST_WORD_CELL] = low;
+            cells[SECOND_WORD_CELL] = isSnapshot ? high : 0;
         }
-    }
-
-    private boolean hasValue(Rows rows, int row) {
-        return rows.getCell(row, FIRST_WORD_CELL) == cells[FIRST_WORD_CELL]
-                && rows.getCell(row, SECOND_WORD_CELL) == cells[SECOND_WORD_CELL];
     }
 
     private boolean precedesRow(Rows rows, int row) {

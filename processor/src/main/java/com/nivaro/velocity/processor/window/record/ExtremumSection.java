@@ -19,8 +19,8 @@ public final class ExtremumSection extends Section {
 
     @Override
     boolean tryMergeRow(Rows rows, long rowTime, boolean isSnapshot) {
-        long value = columns[0].low;
-        int row = rows.findRowAfter(rowTime - 1);
+        long value = operands[2 * VALUE_CELL];
+        int row = rows.findUniqueRowAfter(rowTime - 1);
         if (row < rows.getRowCount() && dominates(rows.getCell(row, VALUE_CELL), value)) {
             return true;
         }
@@ -35,9 +35,9 @@ public final class ExtremumSection extends Section {
     }
 
     @Override
-    void computeResult(Rows rows, int firstRow, RecordColumn column, long[] results) {
-        results[column.resultIndex] = rows.getCell(firstRow, VALUE_CELL);
-        results[column.resultIndex + 1] = 1;
+    void computeResult(Rows rows, int firstRow, int columnIndex, long[] results) {
+        results[resultIndexes[columnIndex]] = rows.getCell(firstRow, VALUE_CELL);
+        results[resultIndexes[columnIndex] + 1] = 1;
     }
 
     @Override
@@ -48,7 +48,7 @@ public final class ExtremumSection extends Section {
     @Override
     long readEntry(RecordColumn column, ByteReader snapshot) {
         long time = snapshot.readVarLong();
-        column.low = snapshot.readSignedVarLong();
+        stageNumber(VALUE_CELL, snapshot.readSignedVarLong(), 0);
         return time;
     }
 

@@ -34,7 +34,7 @@ public final class FirstLastSection extends Section {
 
     @Override
     int countCells(RecordColumn column) {
-        return countCells(column.kind);
+        return countCells(column.kind());
     }
 
     @Override
@@ -45,13 +45,13 @@ public final class FirstLastSection extends Section {
     @Override
     boolean tryMergeRow(Rows rows, long time, boolean isSnapshot) {
         long bucketStart = isLast ? 0 : window.getBucketStart(time);
-        int row = isLast ? 0 : rows.findRowAfter(bucketStart - 1);
+        int row = isLast ? 0 : rows.findUniqueRowAfter(bucketStart - 1);
         boolean hasRow =
                 row < rows.getRowCount() && (isLast || window.getBucketStart(rows.getTime(row)) == bucketStart);
-        boolean isBackfilled = acceptsBackfill && columns[0].isBackfilled;
+        
         if (hasRow) {
             long storedTime = rows.getTime(row);
-            boolean followsStored = !isBackfilled || isBackfilled(rows, row);
+            boolean followsStored = !(acceptsBackfill && isBackfilled) || isBackfilled(rows, row);
             if (time == storedTime ? isLast != followsStored && !isSnapshot : isLast != (time > storedTime)) {
                 return true;
             }
@@ -64,7 +64,7 @@ public final class FirstLastSection extends Section {
             }
         }
         for (RecordColumn column : columns) {
-            if (column.isStaged && !tryLoadCells(column, time)) {
+            if ((stagedCells & 1 << column.cell()) != 0 && !tryLoadCells(column, time)) {
                 return false;
             }
         }
@@ -76,21 +76,22 @@ public final class FirstLastSection extends Section {
     }
 
     @Override
-    void computeResult(Rows rows, int firstRow, RecordColumn column, long[] results) {
-        results[column.resultIndex + 1] = 1;
-        if (column.kind == ValueKind.TEXT) {
-            ByteWriter text = ((FirstLastTable) column.table).getResultText();
+    void computeResult(Rows rows, int firstRow, int columnIndex, long[] results) {
+        RecordColumn column = columns[columnIndex];
+        results[resultIndexes[columnIndex] + 1] = 1;
+        if (column.kind() == ValueKind.TEXT) {
+            ByteWriter text = ((FirstLastTable) column.table()).getResultText();
             text.clear();
             writeText(rows, firstRow, column, text);
         } else {
-            results[column.resultIndex] = getNumber(rows, firstRow, column);
+            results[resultIndexes[columnIndex]] = getNumber(rows, firstRow, column);
         }
     }
 
     @Override
     void writeEntry(Rows rows, int row, RecordColumn column, ByteWriter snapshot) {
         snapshot.writeVarLong(rows.getTime(row) | (isBackfilled(rows, row) ? FirstLastTable.BACKFILLED_TIME_BIT : 0));
-        if (column.kind == ValueKind.TEXT) {
+        if (column.kind() == ValueKind.TEXT) {
             writeText(rows, row, column, snapshot);
         } else {
             snapshot.writeSignedVarLong(getNumber(rows, row, column));
@@ -100,15 +101,15 @@ public final class FirstLastSection extends Section {
     @Override
     long readEntry(RecordColumn column, ByteReader snapshot) {
         long encodedTime = snapshot.readVarLong();
-        column.isBackfilled = acceptsBackfill && (encodedTime & FirstLastTable.BACKFILLED_TIME_BIT) != 0;
-        if (column.kind == ValueKind.TEXT) {
+        isBackfilled = acceptsBackfill && (encodedTime & FirstLastTable.BACKFILLED_TIME_BIT) != 0;
+        if (column.kind() == ValueKind.TEXT) {
             int offset = snapshot.getOffset();
             PackedText.validate(snapshot);
-            column.text.wrap(snapshot.getArray(), offset, snapshot.getOffset() - offset);
+            stageText(column.cell(), snapshot.getArray(), offset, snapshot.getOffset() - offset);
         } else {
-            column.low = snapshot.readSignedVarLong();
+            stageNumber(column.cell(), snapshot.readSignedVarLong(), 0);
         }
-        return column.isBackfilled ? encodedTime & ~FirstLastTable.BACKFILLED_TIME_BIT : encodedTime;
+        return isBackfilled ? encodedTime & ~FirstLastTable.BACKFILLED_TIME_BIT : encodedTime;
     }
 
     private boolean isBackfilled(Rows rows, int row) {
@@ -116,27 +117,27 @@ public final class FirstLastSection extends Section {
     }
 
     private boolean tryLoadCells(RecordColumn column, long time) {
-        if (column.kind != ValueKind.TEXT) {
-            cells[column.cell] = column.low - (column.kind == ValueKind.TIME ? time : 0);
+        long low = operands[2 * column.cell()];
+        if (column.kind() != ValueKind.TEXT) {
+            cells[column.cell()] = low - (column.kind() == ValueKind.TIME ? time : 0);
             return true;
         }
-        ByteReader text = column.text;
+        int length = (int) operands[2 * column.cell() + 1];
         for (int word = 0; word < TEXT_CELL_COUNT; word++) {
             int start = word * Long.BYTES;
-            cells[column.cell + word] =
-                    Words.readWord(text.getArray(), text.getOffset() + start, text.getRemaining() - start);
+            cells[column.cell() + word] = Words.readWord(textArray, (int) low + start, length - start);
         }
-        return text.getRemaining() <= TEXT_CELL_COUNT * Long.BYTES;
+        return length <= TEXT_CELL_COUNT * Long.BYTES;
     }
 
     private static long getNumber(Rows rows, int row, RecordColumn column) {
-        return rows.getCell(row, column.cell) + (column.kind == ValueKind.TIME ? rows.getTime(row) : 0);
+        return rows.getCell(row, column.cell()) + (column.kind() == ValueKind.TIME ? rows.getTime(row) : 0);
     }
 
     private void writeText(Rows rows, int row, RecordColumn column, ByteWriter writer) {
         int start = writer.getSize();
         for (int word = 0; word < TEXT_CELL_COUNT; word++) {
-            writer.writeLong(rows.getCell(row, column.cell + word));
+            writer.writeLong(rows.getCell(row, column.cell() + word));
         }
         PackedText.skip(textReader.wrap(writer.getArray(), start, TEXT_CELL_COUNT * Long.BYTES));
         writer.truncate(textReader.getOffset());

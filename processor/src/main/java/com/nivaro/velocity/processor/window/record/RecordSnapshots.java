@@ -59,7 +59,7 @@ public final class RecordSnapshots {
                     int keyLength = readLength(snapshot, MAX_KEY_BYTES);
                     int keyOffset = snapshot.skipBytes(keyLength);
                     hashes[count] = keys[count]
-                            .wrap(store.hasher.hashKey(array, keyOffset, keyLength), array, keyOffset, keyLength)
+                            .wrap(store.windowStore.hashKey(array, keyOffset, keyLength), array, keyOffset, keyLength)
                             .getHash();
                     contentLengths[count] = readLength(snapshot, RecordTable.MAX_RECORD_BYTES - 2 * MAX_KEY_BYTES);
                     contentOffsets[count] = snapshot.skipBytes(contentLengths[count]);
@@ -146,6 +146,7 @@ public final class RecordSnapshots {
 
     /** Keeps the entries that the copy lacks because its section is spilled, and overrides those that are in tables here. */
     private void mergeSections(WindowKey key, OpenRecord copy, Rows copiedRows, long logTime) {
+        store.followClocks();
         ByteWriter entries = new ByteWriter();
         for (int offset = copy.getContentOffset(); offset < copy.getLength(); offset = copiedRows.getEndOffset()) {
             Section section = Objects.requireNonNull(store.findSection(Rows.getSectionId(copy.getAddress() + offset)));

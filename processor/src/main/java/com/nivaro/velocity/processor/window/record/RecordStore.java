@@ -24,7 +24,7 @@ public final class RecordStore implements KeyRecords {
         void visitKey(WindowKey key, boolean hasSpilledSection);
     }
 
-    final WindowStore hasher;
+    final WindowStore windowStore;
     final RecordTable table;
     final OpenRecord record;
     final Rows rows;
@@ -41,11 +41,12 @@ public final class RecordStore implements KeyRecords {
 
     private Section[] liveSections = {};
     private AggregateTable[] tables = {};
+    private long clockChangeCount;
     private boolean hasDamagedKey;
 
     /** The first {@code prefixFieldCount} fields of a key are stored once for all keys that have them. */
     public RecordStore(WindowStore windowStore, int prefixFieldCount) {
-        hasher = windowStore;
+        this.windowStore = windowStore;
         prefetcher = windowStore.getPrefetcher();
         table = new RecordTable(windowStore, prefixFieldCount);
         record = new OpenRecord(table);
@@ -67,16 +68,17 @@ public final class RecordStore implements KeyRecords {
 
     /** The caller closes the column's table. */
     public void dropColumn(RecordColumn column) {
-        column.section.dropColumn(column);
+        column.section().dropColumn(column);
         followColumns();
         requestSweep();
     }
 
     /** Adds the operands that the columns have staged for an event at {@code time}. */
     public void addStagedValues(WindowKey key, long time, long logTime) {
+        followClocks();
         int offset = 0;
         for (Section section : liveSections) {
-            if (section.isStaged) {
+            if (section.stagedCells != 0) {
                 if (offset == 0) {
                     record.openOrCreateKey(key);
                     offset = record.getContentOffset();
@@ -92,6 +94,7 @@ public final class RecordStore implements KeyRecords {
 
     /** Writes the result of every column at its index, as {@link AggregateTable#loadResult} does. They must be 0 before. */
     public void loadResults(WindowKey key, long asOf, long[] results) {
+        followClocks();
         if (!record.tryOpenKey(key)) {
             return;
         }
@@ -101,53 +104,57 @@ public final class RecordStore implements KeyRecords {
                 section.loadResults(rows, asOf, results);
                 continue;
             }
-            for (RecordColumn column : section.columns) {
-                column.table.loadResult(key, asOf, results, column.resultIndex);
+            for (int index = 0; index < section.columns.length; index++) {
+                section.columns[index].table().loadResult(key, asOf, results, section.resultIndexes[index]);
             }
         }
     }
 
     /** Like {@link #loadResults}, for one column, whose result need not be 0 before. */
     public void loadResult(RecordColumn column, WindowKey key, long asOf, long[] results) {
-        results[column.resultIndex] = 0;
-        results[column.resultIndex + 1] = 0;
-        if (!tryOpenSection(column.section, key)) {
+        followClocks();
+        Section section = column.section();
+        int index = section.findIndex(column);
+        results[section.resultIndexes[index]] = 0;
+        results[section.resultIndexes[index] + 1] = 0;
+        if (!tryOpenSection(section, key)) {
             return;
         }
-        int row = rows.findRowAfter(column.getReadCutoff(asOf));
+        int row = rows.findRowAfter(section.getReadCutoffs(asOf)[index]);
         if (row < rows.getRowCount()) {
-            column.section.computeResult(rows, row, column, results);
+            section.computeResult(rows, row, index, results);
         } else if (rows.isSpilled()) {
-            column.table.loadResult(key, asOf, results, column.resultIndex);
+            column.table().loadResult(key, asOf, results, section.resultIndexes[index]);
         }
     }
 
     /** Like {@link AggregateTable#openEntries}. The cursor is valid until the next call of this store. */
     public @Nullable EntryCursor openEntries(RecordColumn column, WindowKey key, long cutoff) {
-        if (!tryOpenSection(column.section, key)) {
+        if (!tryOpenSection(column.section(), key)) {
             return null;
         }
-        return rows.isSpilled() ? column.table.openEntries(key, cutoff) : new RowCursor(rows, column);
+        return rows.isSpilled() ? column.table().openEntries(key, cutoff) : new RowCursor(rows, column);
     }
 
     /** Returns whether the key's record itself has rows of the column. */
     public boolean hasRows(RecordColumn column, WindowKey key) {
-        return tryOpenSection(column.section, key) && !rows.isSpilled();
+        return tryOpenSection(column.section(), key) && !rows.isSpilled();
     }
 
     /** Writes the entries that a key's record itself has of a column, for {@link #restoreEntries}. */
     public void writeEntries(RecordColumn column, WindowKey key, long logTime, ByteWriter snapshot) {
         if (hasRows(column, key)) {
-            column.section.writeEntries(rows, column, logTime, snapshot);
+            column.section().writeEntries(rows, column, logTime, snapshot);
         }
     }
 
     /** Like {@link AggregateTable#restoreEntries}. */
     public void restoreEntries(RecordColumn column, WindowKey key, ByteReader snapshot, long logTime) {
+        followClocks();
         record.openOrCreateKey(key);
-        int previousLength = openSectionForChange(column.section, record.getContentOffset());
-        column.section.restoreEntries(rows, column, key, snapshot, logTime, buffer);
-        column.section.storedBytes += rows.getLength() - previousLength;
+        int previousLength = openSectionForChange(column.section(), record.getContentOffset());
+        column.section().restoreEntries(rows, column, key, snapshot, logTime, buffer);
+        column.section().storedBytes += rows.getLength() - previousLength;
         record.storeChanges();
     }
 
@@ -158,7 +165,7 @@ public final class RecordStore implements KeyRecords {
             visitedKeyBytes.clear();
             table.writeKey(address, visitedKeyBytes);
             byte[] array = visitedKeyBytes.getArray();
-            visitedKey.wrap(hasher.hashKey(array, 0, visitedKeyBytes.getSize()), array, 0, visitedKeyBytes.getSize());
+            visitedKey.wrap(windowStore.hashKey(array, 0, visitedKeyBytes.getSize()), array, 0, visitedKeyBytes.getSize());
             hasDamagedKey |= (visitedKey.getHash() ^ hash) >>> 1 != 0;
             visitor.visitKey(visitedKey, RecordTable.hasSpilledSection(address));
         });
@@ -171,7 +178,7 @@ public final class RecordStore implements KeyRecords {
 
     /** Returns the memory that the column's table uses, and its share of the records with their keys and index. */
     public long estimateBytes(RecordColumn column) {
-        Section section = column.section;
+        Section section = column.section();
         long contentBytes = 0;
         for (Section stored : sections) {
             contentBytes += stored.storedBytes;
@@ -181,7 +188,7 @@ public final class RecordStore implements KeyRecords {
             cellCount += section.countCells(sibling);
         }
         double share = (double) section.storedBytes * section.countCells(column) / cellCount / Math.max(1, contentBytes);
-        return column.table.getUsedBytes() + Math.round(share * table.allocator.getUsedBytes());
+        return column.table().getUsedBytes() + Math.round(share * table.allocator.getUsedBytes());
     }
 
     /** Makes the next sweeps visit every record. */
@@ -243,10 +250,11 @@ public final class RecordStore implements KeyRecords {
      */
     int openSectionForChange(Section section, int offset) {
         while (offset < record.getLength() && Rows.getSectionId(record.getAddress() + offset) <= section.id) {
-            Section stored = openSection(offset);
-            if (stored.id == section.id) {
+            if (Rows.getSectionId(record.getAddress() + offset) == section.id) {
+                rows.openSection(section, offset);
                 return rows.getLength();
             }
+            Section stored = openSection(offset);
             if (stored.columns.length == 0) {
                 stored.storedBytes -= rows.getLength();
                 rows.removeSection();
@@ -273,6 +281,7 @@ public final class RecordStore implements KeyRecords {
 
     /** Frees what has expired of the open record. */
     void expireSections(long logTime) {
+        followClocks();
         boolean hasSpilledSection = false;
         for (int offset = record.getContentOffset(); offset < record.getLength(); offset = rows.getEndOffset()) {
             Section section = openSection(offset);
@@ -286,6 +295,13 @@ public final class RecordStore implements KeyRecords {
             hasSpilledSection |= rows.isSpilled();
         }
         record.setHasSpilledSection(hasSpilledSection);
+    }
+
+    void followClocks() {
+        if (clockChangeCount != windowStore.getClockChangeCount()) {
+            clockChangeCount = windowStore.getClockChangeCount();
+            Arrays.stream(liveSections).forEach(Section::discardCutoffs);
+        }
     }
 
     private boolean tryOpenSection(Section section, WindowKey key) {
@@ -305,7 +321,7 @@ public final class RecordStore implements KeyRecords {
                 .toArray(Section[]::new);
         tables = Arrays.stream(liveSections)
                 .flatMap(section -> Arrays.stream(section.columns))
-                .map(RecordColumn::getTable)
+                .map(RecordColumn::table)
                 .toArray(AggregateTable[]::new);
         sweeper.setShortestWindow(Arrays.stream(liveSections)
                 .mapToLong(section -> section.window.getTypicalLengthMillis())

@@ -201,7 +201,7 @@ final class RecordTable implements AutoCloseable {
             prefetcher.queueWord(record + length - Long.BYTES);
         }
         if (prefixFieldCount > 0) {
-            prefetcher.queueWord(getAddress(getInt(record + KEY_OFFSET)));
+            prefetcher.queueRange(getAddress(getInt(record + KEY_OFFSET)), 2 * Long.BYTES);
         }
     }
 

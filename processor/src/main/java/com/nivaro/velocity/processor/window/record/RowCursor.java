@@ -18,7 +18,7 @@ final class RowCursor implements EntryCursor {
     @Override
     public boolean trySeekEntry(long[] sortKey) {
         long[] rowKey = sortKey.clone();
-        for (row = rows.findRowAfter(column.section.toRowTime(sortKey[0] - 1)); row < rows.getRowCount(); row++) {
+        for (row = rows.findRowAfter(column.section().toRowTime(sortKey[0] - 1)); row < rows.getRowCount(); row++) {
             copySortKey(rowKey);
             if (Arrays.compare(rowKey, sortKey) >= 0) {
                 return true;
@@ -39,13 +39,13 @@ final class RowCursor implements EntryCursor {
 
     @Override
     public void copySortKey(long[] sortKey) {
-        column.section.copySortKey(rows, row, sortKey);
+        column.section().copySortKey(rows, row, sortKey);
     }
 
     @Override
     public void writeSignificantEntry(ByteWriter writer) {
-        if (column.section.affectsResults(rows, row, column)) {
-            column.section.writeEntry(rows, row, column, writer);
+        if (column.section().affectsResults(rows, row, column)) {
+            column.section().writeEntry(rows, row, column, writer);
         }
     }
 

@@ -141,24 +141,31 @@ final class Rows {
 
     /** Returns the first row whose time exceeds {@code time}, or the row count. */
     int findRowAfter(long time) {
-        int width = getByte(widths, TIME_CELL);
-        long limit = time - baseTime;
-        if (rowCount == 0 || readValue(firstRow + width, width) > limit) {
-            return 0;
-        }
-        int row = 0;
-        for (int remaining = rowCount; remaining > 1; ) {
-            int half = remaining >>> 1;
-            long rowTime = readValue(firstRow + (long) (row + half) * rowBytes + width, width);
-            // Without a branch, because the direction is unpredictable.
-            row += half & (int) ((rowTime - limit - 1) >> 63);
-            remaining -= half;
-        }
-        return row + 1;
+        return rowCount == 0 || getTime(0) > time ? 0 : findRowAfter(time, 0, rowCount);
     }
 
-    /** {@code cell} is not the time. */
-    void setCell(int row, int cell, long value) {
+    /** Like {@link #findRowAfter}, for rows with different times. It needs few steps if most buckets have a row. */
+    int findUniqueRowAfter(long time) {
+        if (rowCount == 0 || getTime(0) > time) {
+            return 0;
+        }
+        int firstRowIndex = Math.clamp(rowCount - 1 - (getTime(rowCount - 1) - time), 0, rowCount - 1);
+        return findRowAfter(time, firstRowIndex, (int) Math.min(rowCount, time - getTime(0) + 1));
+    }
+
+    /** Returns the last row before {@code endRow} that has {@code value} in a cell, or -1. */
+    int findRowBefore(int endRow, int cell, long value) {
+        int width = getByte(widths, cell);
+        int row = endRow - 1;
+        for (long end = getCellEnd(row, cell); row >= 0 && readValue(end, width) != value; end -= rowBytes) {
+            row--;
+        }
+        return row;
+    }
+
+    /** {@code cell} is not the time, and the sum fits 64 bits. */
+    void addToCell(int row, int cell, long difference) {
+        long value = getCell(row, cell) + difference;
         if (computeWidth(value) > getByte(widths, cell)) {
             widenCells(includeValue(widths, cell, value));
         }
@@ -252,6 +259,21 @@ final class Rows {
             int shift = -Byte.SIZE * width;
             putLong(endAddress - Long.BYTES, (getLong(endAddress - Long.BYTES) & ~(-1L << shift)) | value << shift);
         }
+    }
+
+    /** The time of {@code fromRow} does not exceed {@code time}, and the result does not exceed {@code toRow}. */
+    private int findRowAfter(long time, int fromRow, int toRow) {
+        int width = getByte(widths, TIME_CELL);
+        long limit = time - baseTime;
+        int row = fromRow;
+        for (int remaining = toRow - fromRow; remaining > 1; ) {
+            int half = remaining >>> 1;
+            long rowTime = readValue(firstRow + (long) (row + half) * rowBytes + width, width);
+            // Without a branch, because the direction is unpredictable.
+            row += half & (int) ((rowTime - limit - 1) >> 63);
+            remaining -= half;
+        }
+        return row + 1;
     }
 
     private void selectSection(Section section, int sectionOffset) {

@@ -14,13 +14,15 @@ import java.util.stream.Stream;
 /**
  * Columns whose entries share the {@link Rows} of one part of each record. For each column, the rows after its cutoff
  * have exactly the entries that its {@link AggregateTable} would have, and are written and restored in that table's format.
+ *
+ * <p>Apply and reads use only the primitive fields of a section, because every further object is a cache miss per log entry.
  */
 public abstract sealed class Section permits TotalsSection, ExtremumSection, DistinctSection, FirstLastSection {
     /** The cells of a row besides its time. */
     public static final int MAX_VALUE_CELL_COUNT = Rows.MAX_CELL_COUNT - 1;
 
     /** The rest of a record is reserved for the marks of spilled sections. */
-    static final int MAX_UNSPILLED_RECORD_BYTES = 48 << 10;
+    private static final int MAX_UNSPILLED_RECORD_BYTES = 48 << 10;
 
     final int id;
     final int cellCount;
@@ -31,16 +33,44 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
     /** The row that is being added. */
     final long[] cells;
 
+    /** Two longs per cell: a number's low and high word, or a text's offset and length in {@link #textArray}. */
+    final long[] operands;
+
+    /** One bit per cell that has an operand. */
+    int stagedCells;
+
+    byte[] textArray = {};
+    boolean isBackfilled;
+
     /** Those that have not been dropped. */
     RecordColumn[] columns = {};
 
-    boolean isStaged;
+    /** By column: its cell, and the index of its two longs in an array of results. */
+    int[] columnCells = {};
+
+    int[] resultIndexes = {};
 
     /** The size of this section in all records. */
     long storedBytes;
 
     private final long unitMillis;
     private final int maxRowCount;
+    private final Span stagedBucket = new Span();
+    private final Span readTimes = new Span();
+    private final Span retentionTimes = new Span();
+    private long stagedRowTime;
+    private long[] readCutoffs = {};
+    private long retentionCutoff;
+
+    /** The times for which a computed value is valid. */
+    private static final class Span {
+        long start;
+        long end;
+
+        boolean contains(long time) {
+            return time >= start && time < end;
+        }
+    }
 
     /** The time of a row is in multiples of {@code unitMillis}. A section is spilled at {@code maxRowCount} rows. */
     Section(int id, TimeWindow window, long unitMillis, int valueCellCount, int maxRowCount) {
@@ -54,6 +84,7 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
         this.maxRowCount = maxRowCount;
         cellCount = valueCellCount + 1;
         cells = new long[cellCount];
+        operands = new long[2 * cellCount];
         baseBytes = Rows.computeBaseBytes(unitMillis);
         headerBytes = Rows.computeHeaderBytes(baseBytes, cellCount);
     }
@@ -70,13 +101,49 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
     /** Adds a column whose values start at {@code valueCell}, which counts from 0. It has the buckets of {@link #window}. */
     public final RecordColumn addColumn(AggregateTable table, RecordColumn.ValueKind kind, int valueCell) {
         RecordColumn column = new RecordColumn(this, table, kind, valueCell + 1);
-        columns = Stream.concat(Arrays.stream(columns), Stream.of(column)).toArray(RecordColumn[]::new);
+        setColumns(Stream.concat(Arrays.stream(columns), Stream.of(column)));
         return column;
     }
 
+    /** Must be called for each column after the last has been added or dropped. */
+    public final void setResultIndex(RecordColumn column, int resultIndex) {
+        resultIndexes[findIndex(column)] = resultIndex;
+    }
+
+    /** Stages an operand of {@link AggregateTable#addNumber} for the columns of a cell. The caller records its time in their clocks. */
+    public final void stageNumber(int cell, long low, long high) {
+        operands[2 * cell] = low;
+        operands[2 * cell + 1] = high;
+        stagedCells |= 1 << cell;
+    }
+
+    /** Like {@link #stageNumber}. The texts of one event are in one array. */
+    public final void stageText(int cell, byte[] array, int offset, int length) {
+        textArray = array;
+        stageNumber(cell, offset, length);
+    }
+
+    /** Marks the staged event as in {@link AggregateTable#setBackfilled}. */
+    public final void markBackfilled() {
+        isBackfilled = true;
+    }
+
+    final int findIndex(RecordColumn column) {
+        int index = 0;
+        while (!columns[index].table().equals(column.table())) {
+            index++;
+        }
+        return index;
+    }
+
     final void dropColumn(RecordColumn dropped) {
-        columns =
-                Arrays.stream(columns).filter(column -> !column.equals(dropped)).toArray(RecordColumn[]::new);
+        setColumns(Arrays.stream(columns).filter(column -> !column.equals(dropped)));
+    }
+
+    /** Must follow a change of a column's clock or lateness. */
+    final void discardCutoffs() {
+        readTimes.end = readTimes.start;
+        retentionTimes.end = retentionTimes.start;
     }
 
     final long toRowTime(long time) {
@@ -87,51 +154,45 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
         return rows.getTime(row) * unitMillis;
     }
 
-    /** Returns the time of the row that takes an event. */
-    long computeRowTime(long eventTime) {
-        return toRowTime(window instanceof TimeWindow.Sliding ? eventTime : window.getBucketStart(eventTime));
-    }
-
     /** Removes what no column needs at {@code logTime}, as {@link Rows#expireRows} does. */
     final void expireRows(Rows rows, long logTime) {
-        rows.expireRows(getRetentionCutoff(logTime), isCumulative());
+        rows.expireRows(getRetentionCutoff(logTime), this instanceof TotalsSection);
     }
 
     /** Adds the staged operands of an event, and clears them. */
     final void addStagedValues(Rows rows, WindowKey key, long time, long logTime, ByteWriter buffer) {
-        boolean isInRows = addOrSpill(rows, key, time, logTime, false, buffer);
-        isStaged = false;
-        for (RecordColumn column : columns) {
-            if (!isInRows && column.isStaged && !isNeutral(column)) {
-                column.addStagedValueToTable(key, time, logTime);
-            }
-            column.isStaged = false;
+        if (!addOrSpill(rows, key, time, logTime, false, buffer)) {
+            addStagedValuesToTables(key, time, logTime);
         }
+        stagedCells = 0;
+        isBackfilled = false;
     }
 
     /** Like {@link AggregateTable#restoreEntries}. */
     final void restoreEntries(
             Rows rows, RecordColumn column, WindowKey key, ByteReader snapshot, long logTime, ByteWriter buffer) {
+        long cutoff = column.computeRetentionCutoff(logTime);
+        int tableOffset = -1;
         while (snapshot.hasRemaining()) {
             int start = snapshot.getOffset();
             long time = readEntry(column, snapshot);
             if (time < 0 || time > Descriptor.MAX_TIME) {
                 throw new MalformedDataException("snapshot entry has time=%s".formatted(time));
             }
-            column.isStaged = true;
-            boolean isInRows = computeRowTime(time) <= column.getRetentionCutoff(logTime)
-                    || addOrSpill(rows, key, time, logTime, true, buffer);
-            column.isStaged = false;
-            if (!isInRows) {
-                column.table.restoreEntries(
-                        key, new ByteReader(snapshot.getArray(), start, snapshot.getOffset() - start), logTime);
-            }
+            boolean isInRows = computeRowTime(time) <= cutoff || addOrSpill(rows, key, time, logTime, true, buffer);
+            stagedCells = 0;
+            isBackfilled = false;
+            tableOffset = isInRows || tableOffset >= 0 ? tableOffset : start;
+        }
+        if (tableOffset >= 0) {
+            ByteReader remainder = new ByteReader(snapshot.getArray(), tableOffset, snapshot.getOffset() - tableOffset);
+            column.table().restoreEntries(key, remainder, logTime);
         }
     }
 
     /** Writes the entries of a column that may not be freed yet, for {@link #restoreEntries}. */
     final void writeEntries(Rows rows, RecordColumn column, long logTime, ByteWriter snapshot) {
-        for (int row = rows.findRowAfter(column.getRetentionCutoff(logTime)); row < rows.getRowCount(); row++) {
+        for (int row = rows.findRowAfter(column.computeRetentionCutoff(logTime)); row < rows.getRowCount(); row++) {
             writeEntry(rows, row, column, snapshot);
         }
     }
@@ -142,7 +203,7 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
             for (RecordColumn column : columns) {
                 buffer.clear();
                 writeEntries(rows, column, logTime, buffer);
-                column.table.restoreEntries(key, new ByteReader(buffer.getArray(), 0, buffer.getSize()), logTime);
+                column.table().restoreEntries(key, new ByteReader(buffer.getArray(), 0, buffer.getSize()), logTime);
             }
         }
         if (!rows.isSpilled() || rowTime > rows.getLatestTime()) {
@@ -150,34 +211,43 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
         }
     }
 
+    /** Returns the latest row time that the window of each column excludes at {@code asOf}. */
+    final long[] getReadCutoffs(long asOf) {
+        if (!readTimes.contains(asOf)) {
+            computeReadCutoffs(asOf);
+        }
+        return readCutoffs;
+    }
+
     /** Writes the result of each column at its index, unless it is 0. The section has a row. */
-    final void loadResults(Rows rows, long asOf, long[] results) {
-        long previousCutoff = Long.MIN_VALUE;
-        int row = 0;
-        for (RecordColumn column : columns) {
-            long cutoff = column.getReadCutoff(asOf);
-            if (cutoff != previousCutoff) {
-                previousCutoff = cutoff;
-                row = rows.findRowAfter(cutoff);
-            }
+    void loadResults(Rows rows, long asOf, long[] results) {
+        long[] cutoffs = getReadCutoffs(asOf);
+        for (int index = 0; index < cutoffs.length; index++) {
+            int row = rows.findRowAfter(cutoffs[index]);
             if (row < rows.getRowCount()) {
-                computeResult(rows, row, column, results);
+                computeResult(rows, row, index, results);
             }
         }
+    }
+
+    /** Returns the time of the row that takes an event. */
+    long computeRowTime(long eventTime) {
+        if (unitMillis == 1) {
+            return eventTime;
+        }
+        if (!stagedBucket.contains(eventTime)) {
+            stagedBucket.start = window.getBucketStart(eventTime);
+            stagedBucket.end = window instanceof TimeWindow.Sliding
+                    ? stagedBucket.start + unitMillis
+                    : window.getExpiryTime(eventTime);
+            stagedRowTime = toRowTime(stagedBucket.start);
+        }
+        return stagedRowTime;
     }
 
     /** Returns the number of cells that have a column's values. */
     int countCells(RecordColumn column) {
         return 1;
-    }
-
-    boolean isCumulative() {
-        return false;
-    }
-
-    /** Returns whether the staged operand of a column changes no result. */
-    boolean isNeutral(RecordColumn column) {
-        return false;
     }
 
     /** Returns false for an entry that is equivalent to no entry. */
@@ -197,20 +267,42 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
      */
     abstract boolean tryMergeRow(Rows rows, long rowTime, boolean isSnapshot);
 
-    /** Writes a column's result as {@link AggregateTable#loadResult} does. {@code firstRow} is the first in its window. */
-    abstract void computeResult(Rows rows, int firstRow, RecordColumn column, long[] results);
+    /** Writes the result of a column as {@link AggregateTable#loadResult} does. {@code firstRow} is the first in its window. */
+    abstract void computeResult(Rows rows, int firstRow, int columnIndex, long[] results);
 
     abstract void writeEntry(Rows rows, int row, RecordColumn column, ByteWriter snapshot);
 
-    /** Loads the value of the next entry as the column's operand, and returns its time. */
+    /** Stages the value of the next entry, and returns its time. */
     abstract long readEntry(RecordColumn column, ByteReader snapshot);
 
-    private long getRetentionCutoff(long logTime) {
-        long cutoff = Long.MAX_VALUE;
-        for (RecordColumn column : columns) {
-            cutoff = Math.min(cutoff, column.getRetentionCutoff(logTime));
+    private void setColumns(Stream<RecordColumn> liveColumns) {
+        columns = liveColumns.toArray(RecordColumn[]::new);
+        columnCells = Arrays.stream(columns).mapToInt(RecordColumn::cell).toArray();
+        resultIndexes = new int[columns.length];
+        readCutoffs = new long[columns.length];
+        discardCutoffs();
+    }
+
+    private void computeReadCutoffs(long asOf) {
+        readTimes.start = asOf;
+        readTimes.end = Long.MAX_VALUE;
+        for (int index = 0; index < columns.length; index++) {
+            readCutoffs[index] = columns[index].computeReadCutoff(asOf);
+            readTimes.end = Math.min(readTimes.end, columns[index].computeNextReadTime(asOf));
         }
-        return cutoff;
+    }
+
+    /** A cutoff that is up to a second old only delays the freeing of entries. */
+    private long getRetentionCutoff(long logTime) {
+        if (!retentionTimes.contains(logTime)) {
+            retentionTimes.start = logTime;
+            retentionTimes.end = logTime + Math.clamp(window.getTypicalLengthMillis() / 64, 1, 1000);
+            retentionCutoff = Long.MAX_VALUE;
+            for (RecordColumn column : columns) {
+                retentionCutoff = Math.min(retentionCutoff, column.computeRetentionCutoff(logTime));
+            }
+        }
+        return retentionCutoff;
     }
 
     /** Returns false if the caller must add the staged operands to the tables. */
@@ -218,11 +310,10 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
             Rows rows, WindowKey key, long time, long logTime, boolean isSnapshot, ByteWriter buffer) {
         long rowTime = computeRowTime(time);
         if (rows.getLength() == 0 || rowTime != rows.getLatestTime()) {
-            long cutoff = getRetentionCutoff(logTime);
-            if (rowTime <= cutoff) {
+            if (rowTime <= getRetentionCutoff(logTime)) {
                 return true;
             }
-            rows.expireRows(cutoff, isCumulative());
+            expireRows(rows, logTime);
         }
         if (!rows.isSpilled()
                 && rows.getRowCount() < maxRowCount
@@ -232,5 +323,21 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
         }
         spillRows(rows, key, rowTime, logTime, buffer);
         return false;
+    }
+
+    private void addStagedValuesToTables(WindowKey key, long time, long logTime) {
+        for (RecordColumn column : columns) {
+            long low = operands[2 * column.cell()];
+            long high = operands[2 * column.cell() + 1];
+            if ((stagedCells & 1 << column.cell()) == 0 || (this instanceof TotalsSection && (low | high) == 0)) {
+                continue;
+            }
+            column.table().setBackfilled(isBackfilled);
+            if (column.kind() == RecordColumn.ValueKind.TEXT) {
+                column.table().addText(key, time, textArray, (int) low, (int) high, logTime);
+            } else {
+                column.table().addNumber(key, time, low, high, logTime);
+            }
+        }
     }
 }

@@ -4,7 +4,7 @@ import com.nivaro.velocity.processor.window.SumTable;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import java.util.Arrays;
+
 
 /**
  * The counts and sums of {@link SumTable}s, with a row per bucket. A cell is the total of its own and all earlier rows, so
@@ -24,18 +24,8 @@ public final class TotalsSection extends Section {
     }
 
     @Override
-    boolean isCumulative() {
-        return true;
-    }
-
-    @Override
-    boolean isNeutral(RecordColumn column) {
-        return (column.low | column.high) == 0;
-    }
-
-    @Override
     boolean affectsResults(Rows rows, int row, RecordColumn column) {
-        return sumRows(rows, row, row, column.cell) != 0;
+        return sumRows(rows, row, row, column.cell()) != 0;
     }
 
     @Override
@@ -43,53 +33,61 @@ public final class TotalsSection extends Section {
         int rowCount = rows.getRowCount();
         int nextRow = rowCount == 0 || rowTime >= rows.getLatestTime() ? rowCount : rows.findRowAfter(rowTime);
         boolean hasRow = nextRow > 0 && rows.getTime(nextRow - 1) == rowTime;
-        Arrays.fill(differences, 0);
-        long allBits = 0;
-        for (RecordColumn column : columns) {
-            if (column.isStaged) {
-                if (column.low >> MAX_OPERAND_BITS != column.high || column.low >> 63 != column.high) {
-                    return false;
-                }
-                long replaced = isSnapshot && hasRow ? sumRows(rows, nextRow - 1, nextRow - 1, column.cell) : 0;
-                differences[column.cell] = column.low - replaced;
-                allBits |= column.low - replaced;
+        int changedCells = 0;
+        for (int remaining = stagedCells; remaining != 0; remaining &= remaining - 1) {
+            int cell = Integer.numberOfTrailingZeros(remaining);
+            long low = operands[2 * cell];
+            if (low >> MAX_OPERAND_BITS != low >> 63 || low >> 63 != operands[2 * cell + 1]) {
+                return false;
             }
+            differences[cell] = isSnapshot && hasRow ? low - sumRows(rows, nextRow - 1, nextRow - 1, cell) : low;
+            changedCells |= differences[cell] == 0 ? 0 : 1 << cell;
         }
-        if (allBits == 0) {
-            return true;
-        }
-        if (rows.hasFullCell()) {
-            return false;
+        if (changedCells == 0 || rows.hasFullCell()) {
+            return changedCells == 0;
         }
         if (!hasRow) {
             cells[Rows.TIME_CELL] = rowTime;
             for (int cell = 1; cell < cellCount; cell++) {
-                cells[cell] = (nextRow == 0 ? 0 : rows.getCell(nextRow - 1, cell)) + differences[cell];
+                cells[cell] = (nextRow == 0 ? 0 : rows.getCell(nextRow - 1, cell))
+                        + (differences[cell] & -(changedCells >> cell & 1));
             }
             rows.replaceRows(nextRow, nextRow, cells);
         }
         for (int row = hasRow ? nextRow - 1 : nextRow + 1; row < rows.getRowCount(); row++) {
-            for (int cell = 1; cell < cellCount; cell++) {
-                if (differences[cell] != 0) {
-                    rows.setCell(row, cell, rows.getCell(row, cell) + differences[cell]);
-                }
+            for (int remaining = changedCells; remaining != 0; remaining &= remaining - 1) {
+                int cell = Integer.numberOfTrailingZeros(remaining);
+                rows.addToCell(row, cell, differences[cell]);
             }
         }
         return true;
     }
 
+    /** Columns of one window are adjacent, and share the search for its first row. */
     @Override
-    void computeResult(Rows rows, int firstRow, RecordColumn column, long[] results) {
-        long sum = sumRows(rows, firstRow, rows.getRowCount() - 1, column.cell);
-        results[column.resultIndex] = sum;
-        results[column.resultIndex + 1] = sum >> 63;
+    void loadResults(Rows rows, long asOf, long[] results) {
+        long[] cutoffs = getReadCutoffs(asOf);
+        int row = 0;
+        for (int index = 0; index < cutoffs.length; index++) {
+            if (index == 0 || cutoffs[index] != cutoffs[index - 1]) {
+                row = rows.findUniqueRowAfter(cutoffs[index]);
+            }
+            computeResult(rows, row, index, results);
+        }
+    }
+
+    @Override
+    void computeResult(Rows rows, int firstRow, int columnIndex, long[] results) {
+        long sum = sumRows(rows, firstRow, rows.getRowCount() - 1, columnCells[columnIndex]);
+        results[resultIndexes[columnIndex]] = sum;
+        results[resultIndexes[columnIndex] + 1] = sum >> 63;
     }
 
     @Override
     void writeEntry(Rows rows, int row, RecordColumn column, ByteWriter snapshot) {
-        long sum = sumRows(rows, row, row, column.cell);
+        long sum = sumRows(rows, row, row, column.cell());
         snapshot.writeVarLong(getEntryTime(rows, row)).writeSignedVarLong(sum);
-        if (column.kind != RecordColumn.ValueKind.COUNT) {
+        if (column.kind() != RecordColumn.ValueKind.COUNT) {
             snapshot.writeSignedVarLong(sum >> 63);
         }
     }
@@ -97,8 +95,9 @@ public final class TotalsSection extends Section {
     @Override
     long readEntry(RecordColumn column, ByteReader snapshot) {
         long time = snapshot.readVarLong();
-        column.low = snapshot.readSignedVarLong();
-        column.high = column.kind == RecordColumn.ValueKind.COUNT ? column.low >> 63 : snapshot.readSignedVarLong();
+        long low = snapshot.readSignedVarLong();
+        boolean isCount = column.kind() == RecordColumn.ValueKind.COUNT;
+        stageNumber(column.cell(), low, isCount ? low >> 63 : snapshot.readSignedVarLong());
         return time;
     }
 
