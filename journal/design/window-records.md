@@ -8,7 +8,7 @@ replica, and a start replayed every entry at 35 CPU s per GiB. [The window store
 ```sh
 java -XX:+UseZGC -Xmx6g --enable-native-access=ALL-UNNAMED --add-exports=java.base/jdk.internal.misc=ALL-UNNAMED \
     -cp target/classes:target/test-classes:$(cat target/test-class-path.txt) \
-    com.nivaro.velocity.processor.WindowStoreBenchmark SCHEMA 60000 90 /tmp/history.bin
+    com.nivaro.velocity.processor.WindowStoreBenchmark ../examples/scorer.yaml 20000 90 /tmp/history.bin
 ```
 
 ## Wrong guesses

@@ -126,9 +126,9 @@ final class StatusReporter {
                                 && context.clockSampler().findRefusalProblem(state) != null),
                 computeStalenessMillis(replica.getReads().getSecondaryFreshInstantNanos(), nowNanos),
                 state.getKeyCount(),
- state.listAggregateMemory(),
- state.getRetryValueBytes(),
- state.getOutboxBytes(),
+                state.listAggregateMemory(),
+                state.getRetryValueBytes(),
+                state.getOutboxBytes(),
                 replica.getDeltas().getOutboxAgeNanos(nowNanos),
                 state.getUncheckpointedBytes());
     }

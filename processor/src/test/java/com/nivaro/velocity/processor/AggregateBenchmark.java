@@ -175,6 +175,7 @@ final class AggregateBenchmark {
     }
 
     private static KeyWindows createWindows(KeyDefinition key) {
-        return new KeyWindows(key, 0, ColumnStore.createEmpty(key, KeyWindows.listColumns(key.aggregates()), false, 1), 1);
+        return new KeyWindows(
+                key, 0, ColumnStore.createEmpty(key, KeyWindows.listColumns(key.aggregates()), false, 1), 1);
     }
 }

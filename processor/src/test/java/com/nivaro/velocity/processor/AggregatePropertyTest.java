@@ -25,7 +25,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 
 /**
- * Draws a schema of random functions, windows and filters on a primary, an optional and a composite key. It then
+ * Draws a schema of random functions, windows and filters on a primary, an optional and a composite or local key. It then
  * appends late events and events of equal time, updates them, takes checkpoints and restarts, across a change of
  * daylight-saving time, and compares every answer with {@link AggregateModel}.
  */
@@ -65,7 +65,10 @@ class AggregatePropertyTest {
                                     "a%s: %s".formatted(index, models.get(index).toYaml()))
                             .collect(Collectors.joining(", ")))
                     .toArray();
-            requests = new Requests(Schema.parse(RandomAggregates.formatSchema(declarations), "model.yaml"), 0);
+            // With a local key, the exact counts and sums of the primary key are in its records too.
+            String text = RandomAggregates.formatSchema(declarations)
+                    .replace("composite_keys", Math.floorMod(seed, 3) == 0 ? "composite_keys" : "local_keys");
+            requests = new Requests(Schema.parse(text, "model.yaml"), 0);
             replica = new TestReplica(requests.schema(), 0, 1, seed);
         }
 

@@ -1,8 +1,7 @@
 package com.nivaro.velocity.cli.admin;
 
-import picocli.CommandLine.Mixin;
-import com.nivaro.velocity.cli.data.SampleOptions;
 import com.nivaro.velocity.cli.common.ClientCommand;
+import com.nivaro.velocity.cli.data.SampleOptions;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.processor.change.SchemaChanges;
 import com.nivaro.velocity.processor.compiler.SchemaException;
@@ -17,6 +16,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -79,12 +79,12 @@ public final class SchemaCommand {
             String text = file + " is valid\n";
             try {
                 if (previousFile == null) {
- text += sample.describeMemory(Schema.parse(readFile(file), file.toString()), json);
+                    text += sample.describeMemory(Schema.parse(readFile(file), file.toString()), json);
                 } else {
                     Schema previous = Schema.parse(readFile(previousFile), previousFile.toString());
                     Schema next = previous.parseSuccessor(new SchemaSource(readFile(file), false), file.toString());
                     text += SchemaReport.describeChanges(new SchemaChanges(previous, next, List.of()), false, json);
- text += sample.describeMemory(next, json);
+                    text += sample.describeMemory(next, json);
                 }
             } catch (SchemaException mistake) {
                 printMistake(mistake, isJson);

@@ -1,6 +1,5 @@
 package com.nivaro.velocity.ingest.file;
 
-import java.util.function.Consumer;
 import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.ingest.AppendPipeline;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -151,7 +151,8 @@ public final class FileImporter {
                 @Nullable Object[] values = format.parseRow(reader.readRow(), reader instanceof CsvRowReader);
                 for (int column = 0; column < values.length; column++) {
                     if (values[column] == null && format.getField(column).required()) {
-                        throw EventFormat.createInputError(format.getField(column).name() + " is required");
+                        throw EventFormat.createInputError(
+                                format.getField(column).name() + " is required");
                     }
                 }
                 consumer.accept(values);

@@ -22,8 +22,8 @@ public record AggregateMemory(String stream, String key, AggregateDefinition agg
                 for (AggregateDefinition aggregate : key.getDefinition().aggregates()) {
                     long bytes = bytesByAggregate[
                             key.getDefinition().aggregateNames().indexOf(aggregate.name())];
-                    memories.add(
-                            new AggregateMemory(stream.name(), key.getDefinition().name(), aggregate, bytes, keyCount));
+                    memories.add(new AggregateMemory(
+                            stream.name(), key.getDefinition().name(), aggregate, bytes, keyCount));
                 }
             }
         }

@@ -45,7 +45,7 @@ public final class AggregateResults {
     private final Coverage[][] coveragesByAggregate;
 
     private final TableClock[][] clocksByAggregate;
-    
+
     private final Coverage[] allCoverages;
     private final KeyDefinition key;
     private final Shape[] shapes;
@@ -78,7 +78,8 @@ public final class AggregateResults {
             aggregates[index] = aggregate;
             shapes[index] = getShape(aggregate);
             resultIndexes[index] = columns.getResultIndex(indexes.getFirst());
-            shapeArguments[index] = shapes[index] == Shape.AVERAGE ? columns.getResultIndex(indexes.getLast()) : aggregate.cap();
+            shapeArguments[index] =
+                    shapes[index] == Shape.AVERAGE ? columns.getResultIndex(indexes.getLast()) : aggregate.cap();
             clocksByAggregate[index] = indexes.stream().map(columns::getClock).toArray(TableClock[]::new);
             columnByAggregate[index] = indexes.getFirst();
             lastColumnByAggregate[index] = indexes.getLast();
@@ -288,7 +289,9 @@ public final class AggregateResults {
         long high = columns.getResults()[resultIndexes[index] + 1];
         return shape == Shape.SUM
                 ? high == low >> 63
-                : shape == Shape.DISTINCT_COUNT ? low <= shapeArguments[index] : shape == Shape.SELECTED_INTEGER && high != 0;
+                : shape == Shape.DISTINCT_COUNT
+                        ? low <= shapeArguments[index]
+                        : shape == Shape.SELECTED_INTEGER && high != 0;
     }
 
     /** Writes a complete value if it is a small integer or an average. */
@@ -297,7 +300,8 @@ public final class AggregateResults {
         if (shapes[index] == Shape.AVERAGE) {
             long sum = results[resultIndexes[index]];
             long count = results[shapeArguments[index]];
-            boolean fits = results[resultIndexes[index] + 1] == sum >> 63 && count != 0 && CompactValues.isPayload(count);
+            boolean fits =
+                    results[resultIndexes[index] + 1] == sum >> 63 && count != 0 && CompactValues.isPayload(count);
             if (fits) {
                 CompactValues.writeAverage(sum, count, writer);
             }

@@ -1,6 +1,5 @@
 package com.nivaro.velocity.processor.aggregate;
 
-import com.nivaro.velocity.processor.window.HashedDistinctTable;
 import com.nivaro.velocity.processor.definition.AggregateDefinition;
 import com.nivaro.velocity.processor.definition.AggregateFunction;
 import com.nivaro.velocity.processor.definition.EventFilter;
@@ -12,6 +11,7 @@ import com.nivaro.velocity.processor.window.AggregateTable;
 import com.nivaro.velocity.processor.window.DistinctTable;
 import com.nivaro.velocity.processor.window.ExtremumTable;
 import com.nivaro.velocity.processor.window.FirstLastTable;
+import com.nivaro.velocity.processor.window.HashedDistinctTable;
 import com.nivaro.velocity.processor.window.SumTable;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import java.util.List;
@@ -180,7 +180,10 @@ public record Column(
         return switch (function) {
             case COUNT, SUM, AVG, STDDEV -> new SumTable(window, field == null);
             case MIN, MAX -> new ExtremumTable(window, function == AggregateFunction.MAX);
-            case COUNT_DISTINCT -> cap <= HashedDistinctTable.MAX_CAP ? new HashedDistinctTable(window, cap) : new DistinctTable(window, cap);
+            case COUNT_DISTINCT ->
+                cap <= HashedDistinctTable.MAX_CAP
+                        ? new HashedDistinctTable(window, cap)
+                        : new DistinctTable(window, cap);
             case FIRST, LAST ->
                 new FirstLastTable(window, function == AggregateFunction.LAST, isText(), acceptsBackfill);
         };

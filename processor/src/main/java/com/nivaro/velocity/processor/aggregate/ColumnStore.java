@@ -87,10 +87,13 @@ public final class ColumnStore implements AutoCloseable {
             RecordColumn state = tables.get(index).state;
             state.section().setResultIndex(state, 2 * slotByColumn[replayedCount + index]);
         }
-        stager = new OperandStager(replayedCount, tables.stream().map(table -> table.state).toList());
+        stager = new OperandStager(
+                replayedCount, tables.stream().map(table -> table.state).toList());
     }
 
     /**
+     * Creates the columns that a key begins with.
+     *
      * @param prefersRecords whether short exact windows join the records, if the key has any. That saves a table per window,
      *     but changes the stored format, so it needs feature level 3.
      */
@@ -462,7 +465,8 @@ public final class ColumnStore implements AutoCloseable {
         }
         RecordColumn state = table.state;
         state.table().getClock().getEventTimes().addTime(time);
-        OperandStager.stageOperand(state.section(), state.cell(), columns.get(column).isText(), event, column);
+        OperandStager.stageOperand(
+                state.section(), state.cell(), columns.get(column).isText(), event, column);
         if (isBackfilled) {
             state.section().markBackfilled();
         }

@@ -44,7 +44,8 @@ final class OperandStager {
         for (int index = 0; index < isText.length; index++) {
             isText[index] = cellStates.get(index).kind() == RecordColumn.ValueKind.TEXT;
         }
-        timeColumns = timeIndexes.stream().mapToInt(index -> firstColumn + index).toArray();
+        timeColumns =
+                timeIndexes.stream().mapToInt(index -> firstColumn + index).toArray();
         eventTimes = timeIndexes.stream()
                 .map(index -> states.get(index).table().getClock().getEventTimes())
                 .toArray(EventTimes[]::new);

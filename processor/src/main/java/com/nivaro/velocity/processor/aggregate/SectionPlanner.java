@@ -1,8 +1,8 @@
 package com.nivaro.velocity.processor.aggregate;
 
+import com.nivaro.velocity.processor.definition.AggregateFunction;
 import com.nivaro.velocity.processor.window.AggregateTable;
 import com.nivaro.velocity.processor.window.EventTimes;
-import com.nivaro.velocity.processor.definition.AggregateFunction;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.processor.window.record.DistinctSection;
 import com.nivaro.velocity.processor.window.record.ExtremumSection;
@@ -67,7 +67,9 @@ final class SectionPlanner {
                     .forEach(entry -> stateByColumn.put(
                             entry.getKey(),
                             section.addColumn(
-                                    planner.createTable(entry.getKey()), getValueKind(entry.getKey()), entry.getValue())));
+                                    planner.createTable(entry.getKey()),
+                                    getValueKind(entry.getKey()),
+                                    entry.getValue())));
         }
         records.addSections(sections);
         return columns.stream().map(stateByColumn::get).toList();
@@ -76,7 +78,8 @@ final class SectionPlanner {
     private AggregateTable createTable(Column column) {
         AggregateTable table = column.createTable(isAdded);
         if (!isAdded) {
-            table.getClock().shareEventTimes(timesByCondition.computeIfAbsent(column.condition(), _ -> new EventTimes()));
+            table.getClock()
+                    .shareEventTimes(timesByCondition.computeIfAbsent(column.condition(), _ -> new EventTimes()));
         }
         return table;
     }
@@ -86,11 +89,7 @@ final class SectionPlanner {
                 .collect(Collectors.groupingBy(this::describeCell, LinkedHashMap::new, Collectors.toList()))
                 .values()
                 .stream()
-                .map(sharing -> new Cell(
-                        sharing.stream()
-                                .max(BY_WINDOW_LENGTH)
-                                .orElseThrow(),
-                        sharing))
+                .map(sharing -> new Cell(sharing.stream().max(BY_WINDOW_LENGTH).orElseThrow(), sharing))
                 .toList();
     }
 

@@ -1,12 +1,12 @@
 package com.nivaro.velocity.processor.aggregate;
 
-import com.nivaro.velocity.processor.window.tree.Descriptor;
-import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.definition.FieldDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.FieldValues;
+import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.format.StateDigest;
 import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.window.tree.Descriptor;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.nio.charset.StandardCharsets;
@@ -67,7 +67,8 @@ public final class WindowSample implements AutoCloseable {
 
     /** Returns the memory at the latest event time, without what has expired by then. */
     public List<AggregateMemory> measureAggregates() {
-        windows.listWindows(stream.id()).forEach(key -> key.getColumns().getRecords().requestSweep());
+        windows.listWindows(stream.id())
+                .forEach(key -> key.getColumns().getRecords().requestSweep());
         while (windows.sweep(statistics.getLatestTime())) {
             // Each call frees a slice.
         }

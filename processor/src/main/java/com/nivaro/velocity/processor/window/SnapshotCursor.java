@@ -1,7 +1,5 @@
 package com.nivaro.velocity.processor.window;
 
-import static com.nivaro.velocity.processor.window.tree.SortedEntries.NONE;
-
 import com.nivaro.velocity.processor.window.tree.Prefetcher;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.Arrays;

@@ -338,7 +338,10 @@ public final class WindowStore implements AutoCloseable {
         List<TableClock> clocks = listClocks();
         Runnable listener = () -> {
             clockChangeCount++;
-            latestCompletionTime = clocks.stream().mapToLong(TableClock::getCompletionTime).max().orElse(0);
+            latestCompletionTime = clocks.stream()
+                    .mapToLong(TableClock::getCompletionTime)
+                    .max()
+                    .orElse(0);
         };
         clocks.forEach(clock -> clock.setChangeListener(listener));
         listener.run();

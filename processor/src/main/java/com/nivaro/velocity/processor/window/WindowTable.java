@@ -109,7 +109,9 @@ final class WindowTable implements AutoCloseable {
     /** See {@link WindowStore#estimateBytes}. */
     long estimateBytes(int column) {
         return listSizes(SlidingTotals::getUsedBytes).sum() / columnCount
-                + (expiredTotals == null ? 0 : expiredTotals.getTable(column - firstColumn).getUsedBytes());
+                + (expiredTotals == null
+                        ? 0
+                        : expiredTotals.getTable(column - firstColumn).getUsedBytes());
     }
 
     long getWindowMillis() {

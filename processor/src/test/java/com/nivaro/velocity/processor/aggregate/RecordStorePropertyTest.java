@@ -1,11 +1,11 @@
 package com.nivaro.velocity.processor.aggregate;
 
-import com.nivaro.velocity.processor.window.DistinctTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.processor.Requests;
 import com.nivaro.velocity.processor.definition.AggregateFunction;
 import com.nivaro.velocity.processor.window.AggregateTable;
+import com.nivaro.velocity.processor.window.DistinctTable;
 import com.nivaro.velocity.processor.window.EntryCursor;
 import com.nivaro.velocity.processor.window.EntryRange;
 import com.nivaro.velocity.processor.window.FirstLastTable;
@@ -191,8 +191,11 @@ class RecordStorePropertyTest {
             this.random = random;
             isAdded = random.nextBoolean();
             extremeValueInterval = pick(random, List.of(100, 3000, 1_000_000));
-            expectedTables =
-                    columns.stream().map(column -> column.cap() > 0 ? new DistinctTable(column.window(), column.cap()) : column.createTable(isAdded)).toList();
+            expectedTables = columns.stream()
+                    .map(column -> column.cap() > 0
+                            ? new DistinctTable(column.window(), column.cap())
+                            : column.createTable(isAdded))
+                    .toList();
             expectedStore = new WindowStore(List.of(), expectedTables, 1);
             store = new WindowStore(List.of(), 1);
             records = new RecordStore(store, random.nextInt(2));

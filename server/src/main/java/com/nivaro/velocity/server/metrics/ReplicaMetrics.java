@@ -1,12 +1,12 @@
 package com.nivaro.velocity.server.metrics;
 
-import java.util.stream.Collectors;
-import com.nivaro.velocity.processor.aggregate.AggregateMemory;
 import com.nivaro.velocity.engine.ShardGauges;
+import com.nivaro.velocity.processor.aggregate.AggregateMemory;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Turns the answers of a node's shards into gauges. */
 final class ReplicaMetrics {
@@ -68,7 +68,9 @@ final class ReplicaMetrics {
         builder.addGauge(
                 "velocity_retry_values_memory_bytes",
                 "Memory of the values for the retries of feature calls.",
-                replicas.values().stream().mapToLong(ShardGauges.Replica::retryValueBytes).sum());
+                replicas.values().stream()
+                        .mapToLong(ShardGauges.Replica::retryValueBytes)
+                        .sum());
         builder.addIntegerGauges(
                 "velocity_outbox_bytes",
                 "Secondary-key updates that their partitions have not confirmed.",
@@ -96,7 +98,13 @@ final class ReplicaMetrics {
     }
 
     private static Labels createLabels(AggregateMemory memory) {
-        return Labels.of("stream", memory.stream(), "key", memory.key(), "aggregate", memory.aggregate().name());
+        return Labels.of(
+                "stream",
+                memory.stream(),
+                "key",
+                memory.key(),
+                "aggregate",
+                memory.aggregate().name());
     }
 
     /** A negative {@code stalenessMillis} means that the replica was never proven current. */

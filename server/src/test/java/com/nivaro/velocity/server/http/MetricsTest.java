@@ -69,6 +69,8 @@ class MetricsTest {
         assertThat(sumSeries("velocity_request_duration_seconds_sum{operation=\"append\"}"))
                 .isPositive();
         assertThat(sumSeries("velocity_fsync_duration_seconds_count")).isGreaterThanOrEqualTo(2 * APPEND_COUNT);
+        assertThat(sumSeries("velocity_aggregate_memory_bytes{aggregate=\"count_5m\",key=\"card\""))
+                .isPositive();
         waitUntil("the outboxes are empty", () -> sumSeries("velocity_outbox_") == 0);
     }
 

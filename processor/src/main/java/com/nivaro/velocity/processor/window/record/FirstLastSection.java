@@ -48,7 +48,7 @@ public final class FirstLastSection extends Section {
         int row = isLast ? 0 : rows.findUniqueRowAfter(bucketStart - 1);
         boolean hasRow =
                 row < rows.getRowCount() && (isLast || window.getBucketStart(rows.getTime(row)) == bucketStart);
-        
+
         if (hasRow) {
             long storedTime = rows.getTime(row);
             boolean followsStored = !(acceptsBackfill && isBackfilled) || isBackfilled(rows, row);

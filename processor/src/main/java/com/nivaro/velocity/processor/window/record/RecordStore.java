@@ -165,7 +165,8 @@ public final class RecordStore implements KeyRecords {
             visitedKeyBytes.clear();
             table.writeKey(address, visitedKeyBytes);
             byte[] array = visitedKeyBytes.getArray();
-            visitedKey.wrap(windowStore.hashKey(array, 0, visitedKeyBytes.getSize()), array, 0, visitedKeyBytes.getSize());
+            visitedKey.wrap(
+                    windowStore.hashKey(array, 0, visitedKeyBytes.getSize()), array, 0, visitedKeyBytes.getSize());
             hasDamagedKey |= (visitedKey.getHash() ^ hash) >>> 1 != 0;
             visitor.visitKey(visitedKey, RecordTable.hasSpilledSection(address));
         });
@@ -187,7 +188,8 @@ public final class RecordStore implements KeyRecords {
         for (RecordColumn sibling : section.columns) {
             cellCount += section.countCells(sibling);
         }
-        double share = (double) section.storedBytes * section.countCells(column) / cellCount / Math.max(1, contentBytes);
+        double share =
+                (double) section.storedBytes * section.countCells(column) / cellCount / Math.max(1, contentBytes);
         return column.table().getUsedBytes() + Math.round(share * table.allocator.getUsedBytes());
     }
 

@@ -5,7 +5,6 @@ import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 
-
 /**
  * The counts and sums of {@link SumTable}s, with a row per bucket. A cell is the total of its own and all earlier rows, so
  * every window is the difference of two cells, and columns that differ only in the length of their window can share a cell.
