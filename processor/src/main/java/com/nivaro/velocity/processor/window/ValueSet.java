@@ -146,7 +146,7 @@ final class ValueSet {
         hash = (hash ^ hash >>> Integer.SIZE) * MULTIPLIER;
         long slots = getSlots(block);
         long end = slots + (long) getChar(block) * SLOT_BYTES;
-        long slot = slots + ((hash >>> Integer.SIZE) * getChar(block) >>> Integer.SIZE) * SLOT_BYTES;
+        long slot = slots + (((hash >>> Integer.SIZE) * getChar(block)) >>> Integer.SIZE) * SLOT_BYTES;
         while (getChar(slot) != 0
                 && (getLong(slot + Character.BYTES) != firstWord
                         || getLong(slot + Character.BYTES + Long.BYTES) != secondWord)) {

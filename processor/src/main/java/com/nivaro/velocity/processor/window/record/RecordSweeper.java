@@ -13,7 +13,7 @@ final class RecordSweeper {
     private static final long MIN_PASS_MILLIS = 1000;
 
     /** The duration of a pass that frees nothing. It also visits one slice per {@link #passMillis}, to notice when that changes. */
-    private static final double IDLE_PASS_MILLIS = 86_400_000;
+    private static final double IDLE_PASS_MILLIS = 4 * 86_400_000.0;
 
     /** A pass keeps its pace while it frees one of this many bytes. */
     private static final int VISITED_BYTES_PER_FREED_BYTE = 8;
