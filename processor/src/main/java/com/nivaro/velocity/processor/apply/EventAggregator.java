@@ -46,6 +46,8 @@ final class EventAggregator {
 
     private final AggregatedEvent event;
     private final AggregatedEvent previousEvent;
+    private final WindowOperation localKey = new WindowOperation();
+    private final ByteWriter localKeyValue = new ByteWriter();
     private final WindowOperation storedKey = new WindowOperation();
     private final List<WindowOperation> queuedKeys = new ArrayList<>();
     private final ByteReader reader = new ByteReader();
@@ -194,12 +196,12 @@ final class EventAggregator {
 
     /** Adds the loaded event without decoding its input. */
     private void addToLocalKey(KeyWindows key, long time, long logTime) {
-        input.clear();
-        key.writeKey(event, input);
-        inputKey.keyOffset = 0;
-        inputKey.keyLength = input.getSize();
-        inputKey.hash = key.getColumns().getStore().hashKey(input.getArray(), 0, input.getSize());
-        key.addLoadedEvent(inputKey, input.getArray(), time, logTime, false);
+        localKeyValue.clear();
+        key.writeKey(event, localKeyValue);
+        localKey.keyOffset = 0;
+        localKey.keyLength = localKeyValue.getSize();
+        localKey.hash = key.getColumns().getStore().hashKey(localKeyValue.getArray(), 0, localKeyValue.getSize());
+        key.addLoadedEvent(localKey, localKeyValue.getArray(), time, logTime, false);
         key.writeInput(KeyWindows.KIND_EVENT, event, inputLog.beginInputs(key.getExpiryTime(time, logTime), logTime));
     }
 
