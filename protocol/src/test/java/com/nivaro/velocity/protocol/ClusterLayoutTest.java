@@ -61,8 +61,8 @@ class ClusterLayoutTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"36, 4, 1", "48, 3, 1", "24, 2, 3"})
-    void usesEveryShardOfANodeWithFewReplicas(int nodeCount, int shardCount, int replicasPerShard) {
+    @CsvSource({"36, 4, 1", "48, 3, 1", "24, 2, 3", "3, 6, 8"})
+    void spreadsReplicasEvenlyOverShardsThatDoNotDivideTheRuns(int nodeCount, int shardCount, int replicasPerShard) {
         ClusterLayout layout = new ClusterLayout(CLUSTER_ID, 48, createNodes(nodeCount));
         for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
             assertThat(layout.getPartitions(nodeCount, shardIndex, shardCount)).hasSize(replicasPerShard);

@@ -35,6 +35,9 @@ public final class ReadQueue {
 
     private static final long TIMEOUT_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final int MAX_READS_WITHOUT_BACKOFF = 256;
+    /** A read with any bound renews a proof of this age, which for a secondary key would otherwise reach 100 ms. */
+    private static final long MAX_RENEWAL_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
     private static final int POSITIONS_PER_WEIGHT = 64;
     private static final int PREFETCH_COUNT = 32;
 
@@ -133,7 +136,7 @@ public final class ReadQueue {
         PendingRead read = new PendingRead(admitted, bounds, prepared, freshness, weight, arrivalNanos);
         pendingWeight += weight;
         // Renewing the proof at half the bound keeps a stream of bounded-stale reads from ever waiting.
-        if (!staleness.isWithin(freshness, bounds.maxStalenessNanos() / 2, arrivalNanos)
+        if (!staleness.isWithin(freshness, Math.min(bounds.maxStalenessNanos() / 2, MAX_RENEWAL_AGE_NANOS), arrivalNanos)
                 || !freshness.reflectsMinPositions(bounds)) {
             read.requiredRound = freshness.requestRound();
         }

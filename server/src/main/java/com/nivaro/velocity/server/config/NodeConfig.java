@@ -212,9 +212,12 @@ public record NodeConfig(
         return resolved;
     }
 
-    /** Leaves no shard without a partition to own. */
+    /** Leaves no shard without a replica in the first map. */
     private static int computeDefaultShardCount(ClusterLayout layout, int nodeId) {
-        int usableCount = Math.ceilDiv(layout.getPartitions(nodeId, 0, 1).size(), ClusterLayout.ZONE_COUNT);
+        long usableCount = layout.getPartitions(nodeId, 0, 1).stream()
+                .map(partition -> layout.getShardSlot(partition, nodeId))
+                .distinct()
+                .count();
         int cpuShare = ClusterLayout.computeShardCpuCount(Runtime.getRuntime().availableProcessors());
         return Math.clamp(Math.min(cpuShare, usableCount), 1, MAX_DEFAULT_SHARD_COUNT);
     }
