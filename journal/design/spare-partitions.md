@@ -37,3 +37,47 @@ The [tick](tick.md) is 800 µs where it is on.
 | 192 | On | No limit; 8 | 6.2 | 37.3 |
 | 192 | On | 5,000; 24 | 7.2 | 29.7 |
 | 192 | On | 2,500; 48 | 9.1 | 28.4 |
+
+With the final settings, one run each of 8 to 10 s from empty state, on a slower host:
+
+| Rate | Partitions | CPU µs: all threads; shards | p50; p99.9 ms |
+|---:|---:|---|---|
+| 20,000/s | 12 | 283; 212 | 3.9; 7.0 |
+| | 192 | 358; 278 (**26% more**) | 4.1; 19.8 |
+| 250,000/s | 12 | 28.1; 18.2 | 5.5; 24 |
+| | 192 | 42.3; 32.7 (**50% more**) | 7.6; 36 |
+
+The generator was late in both runs at 250,000/s, with 0.6% of steal time.
+
+## What stands in the way
+
+With 48 replicas on a shard, apply is half of the engine's time, replication 15%, delta streams 8% and periodic work 6%, with no frame above 3%. An entry of three events gives its prefetch nothing to overlap, and a run of one
+delta pays the whole header. Halving the entry limit again saved 1.3 µs for 1.9 ms. The target therefore needs several partitions to share one log and one state until they move, which is a split in all but name.
+
+So the count has two defaults. The shipped `node.yaml` has 48, because a real cluster cannot change it. Local clusters keep shards × nodes, and so do the published figures.
+A shard's replicas share the memory of eight checkpoints; its cost in merges was not measured.
+
+## Growing
+
+```
+export VELOCITY_NODE_JAVA_OPTIONS="-Xms384m -Xmx384m -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2"
+bin/velocity cluster start --directory D --partitions 48 --shards 1 --cpus-per-node 0
+bin/velocity load --directory D --rate 3000 --duration 80s --set connection_count=9 &
+sleep 10; bin/velocity node add --directory D --count 45
+```
+
+On 32 CPUs the cluster had 48 nodes and no remaining move after 26 s, and was healthy. The load had no violation and one `no_quorum` in 240,662 authorizations. A fifth of them were late: the nodes were cold, and 45 JVMs started on the same CPUs.
+
+The first map gave nodes whole runs of three partitions, so 48 partitions on 12 nodes per zone were 6 replicas on some and 3 on others, and a node with three replicas had all on one shard. Nodes now differ by at most one replica.
+
+## Scale-out
+
+Nodes of 2 shards with an owner on each, the hot merchant, six clients, unpinned on one machine of 32 CPUs, 8 s from empty state, one run each:
+
+| Nodes | Rate | CPU µs without the compiler: all threads; shards | CPUs of the busiest node; mean |
+|---:|---:|---|---|
+| 3 | 125,000/s | 32.6; 21.5 | 1.65; 1.49 |
+| 12 | 500,000/s | 36.4; 24.6 | 2.17; 1.73 |
+
+That is 90% of linear for all nodes together and **76% for the busiest**, whose figure includes its compiler. The larger run filled the machine, with 2.2% of steal time and a median of 18 ms, so it is weak evidence.
+By count, the hot merchant adds only 15% to the deltas of its nodes, which is 3% of their CPU. Each shard also exchanges deltas with three more nodes.

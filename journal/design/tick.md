@@ -21,3 +21,26 @@ settings differ by up to 15% in CPU. "Early" sends replication messages and subm
 | None; 800 | At 750,000/s, early | 5.89, 5.78; 5.65 | 9.7, 9.0; 8.2 | 0.7; 0.6 |
 
 An iteration costs about 118 µs, and the rows about 8.5 µs per authorization. A write waits for a tick four times: at its zone's replica, at the owner, for the fsync, and at its replica again. That is 2.5 ticks on average.
+
+## Decision
+
+A busy shard runs once per 750 µs, sends early, and ticks with the other shards of its node. That is the longest tick that keeps the former median. By the table it saves about 3 µs of 21 at 250,000/s, and 1.2 µs at 750,000/s.
+
+| Option | Verdict |
+|---|---|
+| Send before apply (`RaftReplica.sendEarly`, `ShardHost.flushReplication`) | Kept: 0.35 to 0.4 ms at equal CPU with 12 partitions, and 1.5 ms with 192. At 2.5 ms of latency per ms of tick, that pays for 150 µs of tick |
+| A node's shards tick together | Kept: 0.3 to 0.6 µs less in the log writer. It costs nothing, since a tick is a multiple of the monotonic clock. In the zone lab that also gives all nodes one phase, which was 0.1 ms better at 800 µs and 0.7 ms worse at 1,000 |
+| The log writer waits for all shards | Rejected: no change in CPU or latency. We had expected one write per tick instead of two, but its wake-up already takes as long as the shards differ |
+| Align the nodes' phases with the link delay | Rejected. It gains 0.9 ms only where the tick just exceeds the delay (1,400 µs here), and 100 µs less loses a third of that |
+| Two phases: entries every 1.4 ms, and commits 0.7 ms later | Not built. We estimate 2 µs less at the same median, but only with clocks that agree within 0.1 ms and a round trip near 2 ms |
+| Clients read answers without their pause | Not built: 0.25 ms, but each reply of a shard would then pay for waking the client |
+| A tick below 20,000 requests and events per second | Rejected. At 20,000/s on 12 shards the median is 3.9 ms, which a tick would raise to about 5. The shards then use 4.2 CPUs, so the loop is still self-clocking there |
+
+Three smaller changes were not measured by themselves. An owner no longer announces a commit that the follower computes itself. Incoming links delay their TCP acknowledgements, which were half
+of the time in `recv`. And a replica drops the entries that all peers have, which took the collector from 2.2 to 0.3 µs with 192 partitions.
+
+## What stands in the way
+
+The target of 22 µs needs shards at about 14 µs with a full window. A later run on a slower host, with an fsync of 0.6 ms and 0.6% of steal time, had 18.2 µs on the shards, 28.1 µs in all and a median of 5.5 ms from empty state.
+Each further 100 µs of tick saves about 1 µs and adds 0.25 ms. Of an iteration's 118 µs, about half is in sockets: four sends and four receives, with two peers and two clients. About 30 µs are the log entry on its three replicas.
+An fsync that outlasts the tick costs a write a second one, and the tick does not adapt to that.

@@ -337,7 +337,8 @@ public final class ClusterLayout {
                 int nodeId = nodeIds.get(findInitialRank(partition, partitionCount, nodeIds.size()));
                 int replicaIndex = replicaCounts.merge(nodeId, 1, Integer::sum) - 1;
                 // With a slot for each replica, a shard count that is a multiple of 3 gives a shard all owners or none.
-                boolean sharesSlot = (nodeIds.size() == 1 && partitionCount < MIN_SPARE_PARTITION_COUNT) || partitionCount % (3 * ZONE_COUNT * nodeIds.size()) == 0;
+                boolean sharesSlot = (nodeIds.size() == 1 && partitionCount < MIN_SPARE_PARTITION_COUNT)
+                        || partitionCount % (3 * ZONE_COUNT * nodeIds.size()) == 0;
                 locations.add(new Location(nodeId, sharesSlot ? replicaIndex / ZONE_COUNT : replicaIndex));
             }
             placements.add(Placement.createStable(locations, 0, partition % ZONE_COUNT));

@@ -20,6 +20,9 @@ public final class Checkpointer {
     /** Writes are refused when this many checkpoints' worth of change is in memory, because the disk is too slow. */
     private static final int MAX_BACKLOG_CHECKPOINTS = 4;
 
+    /** More replicas than this share as many checkpoints' worth of memory, so spare partitions do not multiply it. */
+    private static final double MAX_CHECKPOINTS_PER_SHARD = 8;
+
     private static final long MIN_BACKLOG_LIMIT_BYTES = 16L << 20;
 
     /** What each partition may still collect once its node has exhausted its reserve. */
@@ -155,7 +158,11 @@ public final class Checkpointer {
                                 && (requestedIndex > checkpointIndex
                                         || isRequestedByPeer()
                                         || nowNanos >= nextCheckpointNanos))
-                        || state.getUncheckpointedBytes() >= thresholdBytes);
+                        || state.getUncheckpointedBytes() >= thresholdBytes * getShardBudgetShare());
+    }
+
+    private double getShardBudgetShare() {
+        return Math.min(1, MAX_CHECKPOINTS_PER_SHARD / context.pollSchedule().getReplicaCount());
     }
 
     private boolean isRequestedByPeer() {

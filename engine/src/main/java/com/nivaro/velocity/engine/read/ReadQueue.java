@@ -136,7 +136,8 @@ public final class ReadQueue {
         PendingRead read = new PendingRead(admitted, bounds, prepared, freshness, weight, arrivalNanos);
         pendingWeight += weight;
         // Renewing the proof at half the bound keeps a stream of bounded-stale reads from ever waiting.
-        if (!staleness.isWithin(freshness, Math.min(bounds.maxStalenessNanos() / 2, MAX_RENEWAL_AGE_NANOS), arrivalNanos)
+        if (!staleness.isWithin(
+                        freshness, Math.min(bounds.maxStalenessNanos() / 2, MAX_RENEWAL_AGE_NANOS), arrivalNanos)
                 || !freshness.reflectsMinPositions(bounds)) {
             read.requiredRound = freshness.requestRound();
         }

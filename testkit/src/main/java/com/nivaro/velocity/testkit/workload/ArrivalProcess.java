@@ -41,7 +41,10 @@ public final class ArrivalProcess {
     /** Runs {@code action} at {@code rate} per second until the workload ends or the thread is interrupted. */
     public void generateArrivals(double rate, SendAction action) {
 
-        minParkNanos = Math.clamp((long) rate, MIN_PARK_NANOS, MAX_BUSY_PARK_NANOS);
+        // Light clients batch nothing, so their I/O thread needs most of the CPU that it shares with this one.
+        minParkNanos = workload.lightClientCount() > 0
+                ? MAX_BUSY_PARK_NANOS
+                : Math.clamp((long) rate, MIN_PARK_NANOS, MAX_BUSY_PARK_NANOS);
         double batchRate = rate / workload.batchSize();
         double meanIntervalNanos = 1e9 / batchRate;
         double rampUpNanos = (double) workload.rampUp().toNanos();
