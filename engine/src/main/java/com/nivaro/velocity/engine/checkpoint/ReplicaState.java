@@ -2,12 +2,14 @@ package com.nivaro.velocity.engine.checkpoint;
 
 import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.engine.context.TrackedStorage;
+import com.nivaro.velocity.engine.host.FetchRequest;
 import com.nivaro.velocity.engine.host.RestoredCheckpoint;
 import com.nivaro.velocity.engine.request.Request;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.state.ReplicaFlag;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.raft.RaftReplica;
@@ -219,8 +221,10 @@ public final class ReplicaState implements AutoCloseable {
         flagWriter.invalidateFlags();
         checkpointer.refuseWaiters(createFetchRefusal());
         listener.onStateUnusable(createFetchRefusal());
+        long timelineEpoch = raft.getEpoch() - raft.getEpoch() % Timelines.EPOCHS_PER_TIMELINE;
         storage.fetchCheckpoint(
-                sourceNodeId, raft.getMinimumFetchIndex(), quarantineReason == null, this::completeFetch);
+                new FetchRequest(sourceNodeId, raft.getMinimumFetchIndex(), timelineEpoch, quarantineReason == null),
+                this::completeFetch);
     }
 
     private void completeFetch(@Nullable RestoredCheckpoint checkpoint) {

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.engine.context;
 
 import com.nivaro.velocity.engine.host.BackupStorage;
+import com.nivaro.velocity.engine.host.FetchRequest;
 import com.nivaro.velocity.engine.host.PartitionStorage;
 import com.nivaro.velocity.engine.host.RestoredCheckpoint;
 import com.nivaro.velocity.processor.format.RecordScan;
@@ -87,12 +88,9 @@ public final class TrackedStorage implements PartitionStorage {
     }
 
     @Override
-    public void fetchCheckpoint(
-            int sourceNodeId,
-            long minimumIndex,
-            boolean trustsOwnRecords,
+    public void fetchCheckpoint(FetchRequest request,
             Consumer<@Nullable RestoredCheckpoint> callback) {
-        storage.fetchCheckpoint(sourceNodeId, minimumIndex, trustsOwnRecords, trackWork(callback));
+        storage.fetchCheckpoint(request, trackWork(callback));
     }
 
     @Override

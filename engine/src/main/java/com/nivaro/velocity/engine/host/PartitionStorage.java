@@ -36,15 +36,10 @@ public interface PartitionStorage {
     void writeCheckpoint(RecoveryPoint point, CheckpointCut cut, Consumer<Boolean> callback);
 
     /**
-     * Replaces this replica's checkpoint, durably, by one of {@code sourceNodeId} at {@code minimumIndex} or later. On
+     * Replaces this replica's checkpoint, durably, as {@code request} describes. On
      * failure the callback gets null and the old checkpoint is intact.
-     *
-     * @param trustsOwnRecords whether the records of the old checkpoint may be kept, so that only later ones are copied
      */
-    void fetchCheckpoint(
-            int sourceNodeId,
-            long minimumIndex,
-            boolean trustsOwnRecords,
+    void fetchCheckpoint(FetchRequest request,
             Consumer<@Nullable RestoredCheckpoint> callback);
 
     /** Returns the lowest log index of a checkpoint that a peer wants to copy, or 0. */

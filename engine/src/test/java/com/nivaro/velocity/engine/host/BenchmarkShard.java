@@ -183,10 +183,7 @@ final class BenchmarkShard implements ShardHost, ClientSession, PartitionStorage
     }
 
     @Override
-    public void fetchCheckpoint(
-            int sourceNodeId,
-            long minimumIndex,
-            boolean trustsOwnRecords,
+    public void fetchCheckpoint(FetchRequest request,
             Consumer<@Nullable RestoredCheckpoint> callback) {
         throw new UnsupportedOperationException("no replica of the benchmark lags");
     }

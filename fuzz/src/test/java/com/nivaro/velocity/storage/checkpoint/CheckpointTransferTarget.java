@@ -69,13 +69,13 @@ public final class CheckpointTransferTarget implements FuzzTarget {
         assertThat(directory.resolve("state/partition-0").toFile().list())
                 .isSubsetOf("manifest", "store-1", "incoming");
         try {
-            new CheckpointSender(0, Directories::deleteRecursively)
+            new CheckpointSender(0, _ -> true, Directories::deleteRecursively)
                     .sendSnapshot(
                             new ByteArrayInputStream(encoded.toByteArray()),
                             OutputStream.nullOutputStream(),
                             pacer,
                             _ -> new CheckpointSnapshot(
-                                    outgoing, 1, List.of(new TransferFile("manifest", 3)), Map.of(), Set.of()));
+                                    outgoing, 1, 1, List.of(new TransferFile("manifest", 3)), Map.of(), Set.of()));
         } catch (IOException refusal) {
             assertThat(refusal).isNotInstanceOf(DamagedStoreException.class);
         }

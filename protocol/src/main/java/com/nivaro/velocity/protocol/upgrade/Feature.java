@@ -23,6 +23,9 @@ public enum Feature {
     /** A replica's hard state records its machine and its silent voters. */
     DISK_CONFIRMATION(3),
 
+    /** A replica can copy a checkpoint from another node than replication has named, which checks that it is suitable. */
+    SUBSTITUTE_SOURCES(3),
+
     /** A schema can have local keys, and the other constructs that {@code SchemaConstructs} lists. */
     SCORER_CONSTRUCTS(3),
     /** Log entries omit the bytes that their appends and deltas repeat. */

@@ -1,11 +1,13 @@
 package com.nivaro.velocity.server.storage;
 
-import com.nivaro.velocity.processor.state.ReplicaFlag;
+import com.nivaro.velocity.engine.host.FetchRequest;
+import com.nivaro.velocity.processor.LineageAncestry;
 import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.Hello;
+import com.nivaro.velocity.protocol.upgrade.Feature;
 import com.nivaro.velocity.server.network.ChannelStreams;
 import com.nivaro.velocity.server.network.NetworkContext;
 import com.nivaro.velocity.server.network.peer.NodeHello;
@@ -23,9 +25,10 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.OptionalLong;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -38,8 +41,8 @@ import org.slf4j.LoggerFactory;
  * and the two stores then speak their own protocol.
  */
 public final class CheckpointTransfers {
-    /** They share one rate, so more would only finish later, and need more disk space meanwhile. */
-    static final int MAX_PACED_FETCH_COUNT = 2;
+    /** They share one rate, but one connection may carry only a part of it. Each needs disk space meanwhile. */
+    static final int MAX_PACED_FETCH_COUNT = 4;
 
     private static final long URGENCY_CHECK_INTERVAL_MILLIS = 50;
     private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointTransfers.class);
@@ -48,10 +51,10 @@ public final class CheckpointTransfers {
     private final Map<Integer, StoredPartition> partitions;
     private final StorageThreads threads;
     private final FetchTimeouts timeouts = new FetchTimeouts();
-    private final Semaphore pacedFetchPermits = new Semaphore(MAX_PACED_FETCH_COUNT);
+    private final Semaphore pacedFetchPermits = new Semaphore(MAX_PACED_FETCH_COUNT, true);
 
-    /** One paced fetch per source, so that a rebuild reads from both peers instead of loading one. */
-    private final Map<Integer, Semaphore> permitsBySource = new ConcurrentHashMap<>();
+    /** The source of each running fetch. It is its own lock. */
+    private final List<Integer> activeSourceIds = new ArrayList<>();
 
     private final AtomicLong repairCount = new AtomicLong();
     private final AtomicLong receivedBytes = new AtomicLong();
@@ -83,25 +86,54 @@ public final class CheckpointTransfers {
     }
 
     /** Returns whether a checkpoint was received and verified. The store is unchanged. Blocks. */
-    boolean fetchCheckpoint(StoredPartition target, int requestedNodeId, ReceiveOptions options, FetchProgress progress)
+    boolean fetchCheckpoint(StoredPartition target, FetchRequest request, FetchProgress progress)
             throws InterruptedException {
-        int sourceNodeId = progress.selectSource(
-                requestedNodeId, isUrgent(target.partition(), context.config().nodeId()), MonotonicClock.nanoTime());
-        List<Semaphore> acquired = new ArrayList<>();
+        boolean hasPermit = false;
+        while (!hasPermit && !isUrgent(target.partition(), context.config().nodeId())) {
+            hasPermit = pacedFetchPermits.tryAcquire(URGENCY_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        }
+        Integer sourceNodeId;
+        synchronized (activeSourceIds) {
+            sourceNodeId = selectSource(target, request, progress);
+            activeSourceIds.add(sourceNodeId);
+        }
         try {
-            Semaphore sourcePermit = permitsBySource.computeIfAbsent(sourceNodeId, _ -> new Semaphore(1, true));
-            for (Semaphore permits : List.of(sourcePermit, pacedFetchPermits)) {
-                while (!acquired.contains(permits)
-                        && !isUrgent(target.partition(), context.config().nodeId())) {
-                    if (permits.tryAcquire(URGENCY_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
-                        acquired.add(permits);
-                    }
+            var options = new ReceiveOptions(
+                    request.minimumIndex(),
+                    new LineageAncestry(target.schema(), target.partition(), target.partitionCount()),
+                    request.trustsOwnRecords(),
+                    sourceNodeId == request.sourceNodeId() ? OptionalLong.empty() : OptionalLong.of(request.minimumEpoch()));
+            boolean isReceived = receiveCheckpoint(target, sourceNodeId, options, progress);
+            progress.recordResult(isReceived);
+            return isReceived;
+        } finally {
+            synchronized (activeSourceIds) {
+                activeSourceIds.remove(sourceNodeId);
+            }
+            pacedFetchPermits.release(hasPermit ? 1 : 0);
+        }
+    }
+
+    /** A voter's first attempt takes the peer with fewer fetches, so that a rebuild reads from both whoever the owner is. */
+    private int selectSource(StoredPartition target, FetchRequest request, FetchProgress progress) {
+        if (!context.view().isActive(Feature.SUBSTITUTE_SOURCES)) {
+            return request.sourceNodeId();
+        }
+        int ownId = context.config().nodeId();
+        List<Integer> replicaIds = listReplicaIds(target.partition());
+        int sourceId = request.sourceNodeId();
+        boolean isRepair = !request.trustsOwnRecords() || target.store().hasDamage();
+        if (replicaIds.contains(ownId) && !isRepair && !progress.hasFailed()) {
+            for (int nodeId : replicaIds) {
+                if (nodeId != ownId
+                        && context.peerMonitor().isReachable(nodeId)
+                        && Collections.frequency(activeSourceIds, nodeId)
+                                < Collections.frequency(activeSourceIds, sourceId)) {
+                    sourceId = nodeId;
                 }
             }
-            return receiveCheckpoint(target, sourceNodeId, options, progress);
-        } finally {
-            acquired.forEach(Semaphore::release);
         }
+        return progress.selectSource(sourceId, isUrgent(target.partition(), ownId), MonotonicClock.nanoTime());
     }
 
     private boolean receiveCheckpoint(
@@ -131,7 +163,6 @@ public final class CheckpointTransfers {
             boolean isReceived = target.store().getTransfers().receiveCheckpoint(input, output, options, pacer);
             if (isReceived) {
                 timeouts.recordSuccess(sourceNodeId);
-                progress.forgetSource();
                 LOGGER.info(
                         "received a checkpoint of partition {} from node {} in {} bytes",
                         target.partition(),
@@ -170,8 +201,7 @@ public final class CheckpointTransfers {
         try (streams;
                 var _ = new PeerWatchdog(context.peerMonitor(), receiverNodeId, streams::close)) {
             StoredPartition source = partitions.get(readInt(streams.getInput()));
-            // The checksums of a diverged replica's files are valid.
-            if (source != null && !source.store().getFlagFiles().readFlags().contains(ReplicaFlag.OUTVOTED)) {
+            if (source != null) {
                 source.store()
                         .getTransfers()
                         .sendCheckpoint(streams.getInput(), streams.getOutput(), createPacer(source, receiverNodeId));
@@ -191,13 +221,17 @@ public final class CheckpointTransfers {
 
     /** While the third replica is down, the partition commits nothing until the receiver has its copy. */
     private boolean isUrgent(int partition, int receiverNodeId) {
-        List<Integer> replicaIds = context.getLayout().getReplicas(partition).stream()
-                .map(NodeAddress::id)
-                .toList();
+        List<Integer> replicaIds = listReplicaIds(partition);
         return replicaIds.contains(receiverNodeId)
                 && replicaIds.stream()
                         .anyMatch(nodeId -> nodeId != context.config().nodeId()
                                 && !context.peerMonitor().isReachable(nodeId));
+    }
+
+    private List<Integer> listReplicaIds(int partition) {
+        return context.getLayout().getReplicas(partition).stream()
+                .map(NodeAddress::id)
+                .toList();
     }
 
     private static int readInt(InputStream input) throws IOException {

@@ -18,6 +18,7 @@ final class FetchProgress {
     private static final long MAX_WAIT_NANOS = TimeUnit.MINUTES.toNanos(5);
 
     private int sourceNodeId = NodeAddress.NO_NODE;
+    private boolean hasFailed;
     private long copyNanos;
     private long lastProgressNanos;
 
@@ -42,7 +43,19 @@ final class FetchProgress {
         }
     }
 
-    /** Call it when the copy is complete, or its source is damaged. */
+    /** Returns whether an attempt has failed since the last complete copy. */
+    boolean hasFailed() {
+        return hasFailed;
+    }
+
+    void recordResult(boolean isReceived) {
+        hasFailed = !isReceived;
+        if (isReceived) {
+            forgetSource();
+        }
+    }
+
+    /** Call it when the source is damaged. */
     void forgetSource() {
         sourceNodeId = NodeAddress.NO_NODE;
     }

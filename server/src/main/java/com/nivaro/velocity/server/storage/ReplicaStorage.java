@@ -1,9 +1,9 @@
 package com.nivaro.velocity.server.storage;
 
 import com.nivaro.velocity.engine.host.BackupStorage;
+import com.nivaro.velocity.engine.host.FetchRequest;
 import com.nivaro.velocity.engine.host.PartitionStorage;
 import com.nivaro.velocity.engine.host.RestoredCheckpoint;
-import com.nivaro.velocity.processor.LineageAncestry;
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.processor.state.ReplicaFlag;
@@ -12,7 +12,6 @@ import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.server.backup.BackupServer;
-import com.nivaro.velocity.storage.checkpoint.ReceiveOptions;
 import com.nivaro.velocity.storage.file.BatchReads;
 import com.nivaro.velocity.storage.file.DeferredReads;
 import java.io.IOException;
@@ -214,15 +213,11 @@ public final class ReplicaStorage implements PartitionStorage {
     }
 
     @Override
-    public void fetchCheckpoint(
-            int sourceNodeId,
-            long minimumIndex,
-            boolean trustsOwnRecords,
+    public void fetchCheckpoint(FetchRequest request,
             Consumer<@Nullable RestoredCheckpoint> callback) {
-        var ancestry = new LineageAncestry(stored.schema(), stored.partition(), stored.partitionCount());
         threads.fetchPool.execute(() -> {
-            if (tryFetchFiles(sourceNodeId, new ReceiveOptions(minimumIndex, ancestry, trustsOwnRecords))) {
-                threads.restorePool.execute(() -> restoreFetchedCheckpoint(minimumIndex, callback));
+            if (tryFetchFiles(request)) {
+                threads.restorePool.execute(() -> restoreFetchedCheckpoint(request.minimumIndex(), callback));
             } else {
                 shardExecutor.execute(() -> callback.accept(null));
             }
@@ -242,9 +237,9 @@ public final class ReplicaStorage implements PartitionStorage {
         });
     }
 
-    private boolean tryFetchFiles(int sourceNodeId, ReceiveOptions options) {
+    private boolean tryFetchFiles(FetchRequest request) {
         try {
-            return transfers.fetchCheckpoint(stored, sourceNodeId, options, fetchProgress);
+            return transfers.fetchCheckpoint(stored, request, fetchProgress);
         } catch (InterruptedException shutdown) {
             Thread.currentThread().interrupt();
             return false;

@@ -3,6 +3,7 @@ package com.nivaro.velocity.simulator.cluster;
 import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 
 import com.google.common.collect.Sets;
+import com.nivaro.velocity.engine.host.FetchRequest;
 import com.nivaro.velocity.engine.host.PartitionStorage;
 import com.nivaro.velocity.engine.host.RecoveredPartition;
 import com.nivaro.velocity.engine.host.RestoredCheckpoint;
@@ -173,17 +174,16 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
     }
 
     @Override
-    public void fetchCheckpoint(
-            int sourceNodeId,
-            long minimumIndex,
-            boolean trustsOwnRecords,
+    public void fetchCheckpoint(FetchRequest request,
             Consumer<@Nullable RestoredCheckpoint> callback) {
         runUpdate(40 * MILLISECOND, () -> {
+            int sourceNodeId = request.sourceNodeId();
+            long minimumIndex = request.minimumIndex();
             SimulatedNode source = cluster.getNode(sourceNodeId);
             CheckpointStore sourceStore = source.getDisk().getFiles(partition).store;
             var ancestry = new LineageAncestry(
                     SimulatedCluster.SCHEMA, partition, cluster.getLayout().getPartitionCount());
-            var options = new ReceiveOptions(minimumIndex, ancestry, trustsOwnRecords && !files.hasDamagedCheckpoint);
+            var options = new ReceiveOptions(minimumIndex, ancestry, request.trustsOwnRecords() && !files.hasDamagedCheckpoint);
             if (!source.isRunning()
                     || source.getDisk().getFiles(partition).hasDamagedCheckpoint
                     || source.getDisk().getFiles(partition).isCheckpointUnloadable

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ final class CheckpointSender {
     private static final Duration PIN_DURATION = Duration.ofMinutes(2);
 
     private final int partition;
+    private final Predicate<TransferRequest> isSuitableSender;
     private final DirectoryDeleter deleter;
     private final AtomicReference<@Nullable Pin> pin = new AtomicReference<>();
 
@@ -38,7 +40,8 @@ final class CheckpointSender {
 
     private record Pin(CheckpointSnapshot snapshot, long startNanos) {}
 
-    CheckpointSender(int partition, DirectoryDeleter deleter) {
+    CheckpointSender(int partition, Predicate<TransferRequest> isSuitableSender, DirectoryDeleter deleter) {
+        this.isSuitableSender = isSuitableSender;
         this.partition = partition;
         this.deleter = deleter;
     }
@@ -55,7 +58,11 @@ final class CheckpointSender {
 
     private boolean serveRequest(TransferStream stream, Pacer pacer, SnapshotFactory factory) throws IOException {
         TransferRequest request = TransferRequest.receiveRequest(stream);
-        CheckpointSnapshot snapshot = acquireSnapshot(request.minimumIndex(), factory);
+        CheckpointSnapshot snapshot = isSuitableSender.test(request) ? acquireSnapshot(request.minimumIndex(), factory) : null;
+        if (snapshot != null && isOfEarlierTimeline(snapshot, request)) {
+            deleter.deleteDirectory(snapshot.directory());
+            snapshot = null;
+        }
         if (snapshot == null) {
             stream.sendMessage(encodeListing(List.of()));
             return true;
@@ -83,6 +90,13 @@ final class CheckpointSender {
         return isIntact;
     }
 
+    /** Call it after the store has been replaced, perhaps because it had diverged. */
+    @Nullable
+    CheckpointSnapshot takePinnedSnapshot() {
+        Pin previous = pin.getAndSet(null);
+        return previous == null ? null : previous.snapshot;
+    }
+
     void deleteExpiredSnapshot() throws IOException {
         Pin current = pin.get();
         if (current != null
@@ -101,6 +115,11 @@ final class CheckpointSender {
         }
         deleteSnapshot(previous);
         return factory.createSnapshot(minimumIndex);
+    }
+
+    /** Accepted data loss may have given up such a checkpoint. */
+    private static boolean isOfEarlierTimeline(CheckpointSnapshot snapshot, TransferRequest request) {
+        return request.substituteEpoch().isPresent() && snapshot.epoch() < request.substituteEpoch().getAsLong();
     }
 
     /** Sends the records after {@code start} if the receiver asks for them, and returns the files that it asks for. */

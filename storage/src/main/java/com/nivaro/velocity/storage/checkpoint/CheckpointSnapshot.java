@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -14,11 +15,13 @@ import java.util.Set;
  * store may append to a file meanwhile, so only the length in {@code files} belongs to the checkpoint.
  *
  * @param index the log index of the checkpoint
+ * @param epoch that of the entry at {@code index}
  * @param contentHashes identify the content of the files that can grow, by name
  */
 public record CheckpointSnapshot(
         Path directory,
         long index,
+        long epoch,
         List<TransferFile> files,
         Map<String, Long> contentHashes,
         Set<String> immutableNames) {
@@ -36,6 +39,7 @@ public record CheckpointSnapshot(
         return new CheckpointSnapshot(
                 directory,
                 manifest.getIndex(),
+                Objects.requireNonNull(manifest.checkpoint()).point().epoch(),
                 List.copyOf(files),
                 manifest.history().segments().listContentHashes(),
                 manifest.history().listImmutableFiles());

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.checkpoint;
 
+import com.nivaro.velocity.processor.state.ReplicaFlag;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.DiskReserve;
@@ -12,6 +13,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +56,7 @@ public final class StoreTransfers {
         this.damageRecord = damageRecord;
         this.snapshots = snapshots;
         this.verifier = verifier;
-        sender = new CheckpointSender(partition, context.fileDeleter()::discardPath);
+        sender = new CheckpointSender(partition, this::isSuitableSender, context.fileDeleter()::discardPath);
         receiver = new CheckpointReceiver(partition, paths, context);
     }
 
@@ -159,6 +161,10 @@ public final class StoreTransfers {
             Stream.of(paths.getStore(previous.storeNumber()), paths.getDamageMarker())
                     .forEach(this::discardQuietly);
             supersededPaths.forEach(this::discardQuietly);
+            CheckpointSnapshot pinned = sender.takePinnedSnapshot();
+            if (pinned != null) {
+                discardQuietly(pinned.directory());
+            }
             return result;
         });
     }
@@ -167,6 +173,13 @@ public final class StoreTransfers {
     void deleteExpiredFiles() throws IOException {
         sender.deleteExpiredSnapshot();
         receiver.deleteExpiredFiles();
+    }
+
+    /** The files of a diverged replica have valid checksums, so no receiver would notice. */
+    private boolean isSuitableSender(TransferRequest request) {
+        Set<ReplicaFlag> flags = new ReplicaFlagFiles(paths.root()).readFlags();
+        boolean isDoubtful = flags.contains(ReplicaFlag.DISPUTED) || damageRecord.hasDamage();
+        return !flags.contains(ReplicaFlag.OUTVOTED) && !(isDoubtful && request.substituteEpoch().isPresent());
     }
 
     /** Makes the incoming files the store {@code storeNumber}, and returns its manifest. */

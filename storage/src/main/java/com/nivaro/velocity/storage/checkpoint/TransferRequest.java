@@ -4,35 +4,47 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.storage.history.segment.TailStart;
 import java.io.IOException;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The first message of a checkpoint transfer.
+ * The first message of a checkpoint transfer. Release 0.3.0 reads only {@code minimumIndex}, and gets nothing else, because
+ * the rest needs the third feature level.
  *
- * @param tailStart the records that the receiver has, or null if it only copies files. Release 0.3.0 cannot read one, and
- *     gets none, because no checkpoint {@linkplain CheckpointAncestry#canBeContinued can be continued} while it may run.
+ * @param tailStart the records that the receiver has, or null if it only copies files
+ * @param substituteEpoch see {@link ReceiveOptions}
  */
-record TransferRequest(long minimumIndex, @Nullable TailStart tailStart) {
+record TransferRequest(long minimumIndex, @Nullable TailStart tailStart, OptionalLong substituteEpoch) {
     /** Version 1 had no content hashes. */
     static final int FILES_VERSION = 2;
 
-    static final int RECORDS_VERSION = 3;
+    private static final int EXTENDED_VERSION = 3;
 
     static TransferRequest receiveRequest(TransferStream stream) throws IOException {
         var in = new ByteReader(stream.receiveMessage());
         int version = in.readByte();
-        if (version != FILES_VERSION && version != RECORDS_VERSION) {
+        if (version != FILES_VERSION && version != EXTENDED_VERSION) {
             throw new IOException("transfer request has version=%s, expected %s or %s"
-                    .formatted(version, FILES_VERSION, RECORDS_VERSION));
+                    .formatted(version, FILES_VERSION, EXTENDED_VERSION));
         }
-        return new TransferRequest(in.readVarLong(), version == RECORDS_VERSION ? TailStart.read(in) : null);
+        boolean isExtended = version == EXTENDED_VERSION;
+        return new TransferRequest(
+                in.readVarLong(),
+                isExtended && in.readBoolean() ? TailStart.read(in) : null,
+                isExtended && in.readBoolean() ? OptionalLong.of(in.readCounter()) : OptionalLong.empty());
     }
 
     void sendRequest(TransferStream stream) throws IOException {
-        var out = new ByteWriter().writeByte(tailStart == null ? FILES_VERSION : RECORDS_VERSION);
+        boolean isExtended = tailStart != null || substituteEpoch.isPresent();
+        var out = new ByteWriter().writeByte(isExtended ? EXTENDED_VERSION : FILES_VERSION);
         out.writeVarLong(minimumIndex);
-        if (tailStart != null) {
-            tailStart.write(out);
+        if (isExtended) {
+            out.writeBoolean(tailStart != null);
+            if (tailStart != null) {
+                tailStart.write(out);
+            }
+            out.writeBoolean(substituteEpoch.isPresent());
+            substituteEpoch.ifPresent(out::writeVarLong);
         }
         stream.sendMessage(out.toByteArray());
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.state.CheckpointAncestry;
+import com.nivaro.velocity.processor.state.ReplicaFlag;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Pacer;
@@ -20,6 +21,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
@@ -38,6 +41,7 @@ class CheckpointTransferTest {
     private StoreFixture source;
     private StoreFixture target;
     private CheckpointAncestry ancestry = CheckpointAncestry.UNKNOWN;
+    private OptionalLong substituteEpoch = OptionalLong.empty();
     private long receivedBytes;
     private IOException senderFailure;
 
@@ -237,6 +241,24 @@ class CheckpointTransferTest {
 
         target.store.getVerifier().verifyChecksums();
         target.assertStateAt(4);
+    }
+
+    @Test
+    void copiesFromNoOutvotedReplicaAndFromNoDoubtfulSubstitute() throws Exception {
+        long epoch = source.store.getCheckpoint().point().epoch();
+        substituteEpoch = OptionalLong.of(epoch + 1);
+        assertThat(transferCheckpoint(0, NO_FAULT)).isNull();
+        assertThat(source.findFiles("outgoing-.*")).isEmpty();
+
+        substituteEpoch = OptionalLong.of(epoch);
+        assertThat(transferCheckpoint(0, NO_FAULT)).isNotNull();
+        source.store.getFlagFiles().writeFlags(Set.of(ReplicaFlag.DISPUTED));
+        assertThat(transferCheckpoint(0, NO_FAULT)).isNull();
+
+        substituteEpoch = OptionalLong.empty();
+        assertThat(transferCheckpoint(0, NO_FAULT)).isNotNull();
+        source.store.getFlagFiles().writeFlags(Set.of(ReplicaFlag.OUTVOTED));
+        assertThat(transferCheckpoint(0, NO_FAULT)).isNull();
     }
 
     private void replaceSource(Path directory, long lastIndex) throws IOException {
@@ -442,7 +464,7 @@ class CheckpointTransferTest {
                 }) {
             return target.store
                             .getTransfers()
-                            .receiveCheckpoint(input, output, new ReceiveOptions(minimumIndex, ancestry, true), pacer)
+                            .receiveCheckpoint(input, output, new ReceiveOptions(minimumIndex, ancestry, true, substituteEpoch), pacer)
                     ? target.store.getTransfers().installReceived(minimumIndex, loader)
                     : null;
         } finally {
