@@ -88,8 +88,7 @@ public final class TrackedStorage implements PartitionStorage {
     }
 
     @Override
-    public void fetchCheckpoint(FetchRequest request,
-            Consumer<@Nullable RestoredCheckpoint> callback) {
+    public void fetchCheckpoint(FetchRequest request, Consumer<@Nullable RestoredCheckpoint> callback) {
         storage.fetchCheckpoint(request, trackWork(callback));
     }
 

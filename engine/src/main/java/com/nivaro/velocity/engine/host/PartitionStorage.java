@@ -39,8 +39,7 @@ public interface PartitionStorage {
      * Replaces this replica's checkpoint, durably, as {@code request} describes. On
      * failure the callback gets null and the old checkpoint is intact.
      */
-    void fetchCheckpoint(FetchRequest request,
-            Consumer<@Nullable RestoredCheckpoint> callback);
+    void fetchCheckpoint(FetchRequest request, Consumer<@Nullable RestoredCheckpoint> callback);
 
     /** Returns the lowest log index of a checkpoint that a peer wants to copy, or 0. */
     default long getRequestedCheckpointIndex() {

@@ -183,8 +183,7 @@ final class BenchmarkShard implements ShardHost, ClientSession, PartitionStorage
     }
 
     @Override
-    public void fetchCheckpoint(FetchRequest request,
-            Consumer<@Nullable RestoredCheckpoint> callback) {
+    public void fetchCheckpoint(FetchRequest request, Consumer<@Nullable RestoredCheckpoint> callback) {
         throw new UnsupportedOperationException("no replica of the benchmark lags");
     }
 

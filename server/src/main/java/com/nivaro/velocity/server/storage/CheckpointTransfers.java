@@ -102,13 +102,15 @@ public final class CheckpointTransfers {
                     request.minimumIndex(),
                     new LineageAncestry(target.schema(), target.partition(), target.partitionCount()),
                     request.trustsOwnRecords(),
-                    sourceNodeId == request.sourceNodeId() ? OptionalLong.empty() : OptionalLong.of(request.minimumEpoch()));
+                    sourceNodeId == request.sourceNodeId()
+                            ? OptionalLong.empty()
+                            : OptionalLong.of(request.minimumEpoch()));
             boolean isReceived = receiveCheckpoint(target, sourceNodeId, options, progress);
             progress.recordResult(isReceived);
             return isReceived;
         } finally {
             synchronized (activeSourceIds) {
-                activeSourceIds.remove(sourceNodeId);
+                activeSourceIds.remove(/* element */ sourceNodeId);
             }
             pacedFetchPermits.release(hasPermit ? 1 : 0);
         }

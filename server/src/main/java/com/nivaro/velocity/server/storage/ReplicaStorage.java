@@ -213,8 +213,7 @@ public final class ReplicaStorage implements PartitionStorage {
     }
 
     @Override
-    public void fetchCheckpoint(FetchRequest request,
-            Consumer<@Nullable RestoredCheckpoint> callback) {
+    public void fetchCheckpoint(FetchRequest request, Consumer<@Nullable RestoredCheckpoint> callback) {
         threads.fetchPool.execute(() -> {
             if (tryFetchFiles(request)) {
                 threads.restorePool.execute(() -> restoreFetchedCheckpoint(request.minimumIndex(), callback));

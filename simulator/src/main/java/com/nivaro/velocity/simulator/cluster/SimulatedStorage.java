@@ -174,8 +174,7 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
     }
 
     @Override
-    public void fetchCheckpoint(FetchRequest request,
-            Consumer<@Nullable RestoredCheckpoint> callback) {
+    public void fetchCheckpoint(FetchRequest request, Consumer<@Nullable RestoredCheckpoint> callback) {
         runUpdate(40 * MILLISECOND, () -> {
             int sourceNodeId = request.sourceNodeId();
             long minimumIndex = request.minimumIndex();
@@ -183,7 +182,8 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
             CheckpointStore sourceStore = source.getDisk().getFiles(partition).store;
             var ancestry = new LineageAncestry(
                     SimulatedCluster.SCHEMA, partition, cluster.getLayout().getPartitionCount());
-            var options = new ReceiveOptions(minimumIndex, ancestry, request.trustsOwnRecords() && !files.hasDamagedCheckpoint);
+            var options = new ReceiveOptions(
+                    minimumIndex, ancestry, request.trustsOwnRecords() && !files.hasDamagedCheckpoint);
             if (!source.isRunning()
                     || source.getDisk().getFiles(partition).hasDamagedCheckpoint
                     || source.getDisk().getFiles(partition).isCheckpointUnloadable

@@ -71,7 +71,8 @@ final class CheckpointReceiver {
             long minimumIndex = base != null && refusalCount < MAX_REFUSAL_COUNT
                     ? Math.max(base.getIndex(), options.minimumIndex())
                     : options.minimumIndex();
-            new TransferRequest(minimumIndex, base == null ? null : base.start(), options.substituteEpoch()).sendRequest(stream);
+            new TransferRequest(minimumIndex, base == null ? null : base.start(), options.substituteEpoch())
+                    .sendRequest(stream);
             List<Offer> offers = receiveOffers(stream);
             refusalCount = offers.isEmpty() ? refusalCount + 1 : 0;
             if (offers.isEmpty()) {

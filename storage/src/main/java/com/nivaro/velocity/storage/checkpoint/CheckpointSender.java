@@ -58,7 +58,8 @@ final class CheckpointSender {
 
     private boolean serveRequest(TransferStream stream, Pacer pacer, SnapshotFactory factory) throws IOException {
         TransferRequest request = TransferRequest.receiveRequest(stream);
-        CheckpointSnapshot snapshot = isSuitableSender.test(request) ? acquireSnapshot(request.minimumIndex(), factory) : null;
+        CheckpointSnapshot snapshot =
+                isSuitableSender.test(request) ? acquireSnapshot(request.minimumIndex(), factory) : null;
         if (snapshot != null && isOfEarlierTimeline(snapshot, request)) {
             deleter.deleteDirectory(snapshot.directory());
             snapshot = null;
@@ -119,7 +120,8 @@ final class CheckpointSender {
 
     /** Accepted data loss may have given up such a checkpoint. */
     private static boolean isOfEarlierTimeline(CheckpointSnapshot snapshot, TransferRequest request) {
-        return request.substituteEpoch().isPresent() && snapshot.epoch() < request.substituteEpoch().getAsLong();
+        return request.substituteEpoch().isPresent()
+                && snapshot.epoch() < request.substituteEpoch().getAsLong();
     }
 
     /** Sends the records after {@code start} if the receiver asks for them, and returns the files that it asks for. */

@@ -179,7 +179,8 @@ public final class StoreTransfers {
     private boolean isSuitableSender(TransferRequest request) {
         Set<ReplicaFlag> flags = new ReplicaFlagFiles(paths.root()).readFlags();
         boolean isDoubtful = flags.contains(ReplicaFlag.DISPUTED) || damageRecord.hasDamage();
-        return !flags.contains(ReplicaFlag.OUTVOTED) && !(isDoubtful && request.substituteEpoch().isPresent());
+        return !flags.contains(ReplicaFlag.OUTVOTED)
+                && !(isDoubtful && request.substituteEpoch().isPresent());
     }
 
     /** Makes the incoming files the store {@code storeNumber}, and returns its manifest. */

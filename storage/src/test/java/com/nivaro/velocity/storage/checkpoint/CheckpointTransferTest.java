@@ -464,7 +464,11 @@ class CheckpointTransferTest {
                 }) {
             return target.store
                             .getTransfers()
-                            .receiveCheckpoint(input, output, new ReceiveOptions(minimumIndex, ancestry, true, substituteEpoch), pacer)
+                            .receiveCheckpoint(
+                                    input,
+                                    output,
+                                    new ReceiveOptions(minimumIndex, ancestry, true, substituteEpoch),
+                                    pacer)
                     ? target.store.getTransfers().installReceived(minimumIndex, loader)
                     : null;
         } finally {
