@@ -2,6 +2,7 @@ package com.nivaro.velocity.server.network;
 
 import com.nivaro.velocity.protocol.PauseDetector;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
@@ -9,6 +10,9 @@ import java.util.function.LongSupplier;
  * and otherwise from the last instant at which the socket was known to be empty. Confined to its event loop.
  */
 public final class InputDelayTracker {
+    /** The time that a sender gets to deliver what a closed receive window has kept in its own buffer. */
+    private static final long SENDER_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private final LongSupplier earliestArrivalClock;
     private final Executor scheduler;
     private boolean hasSendTime;
@@ -20,6 +24,11 @@ public final class InputDelayTracker {
     private boolean mayHaveBacklog;
 
     private long backlogStartNanos;
+
+    private boolean mayHaveSenderBacklog;
+
+    /** Input that arrives before this instant continues the previous backlog. */
+    private long senderBacklogEndNanos = Long.MIN_VALUE;
 
     /** Counts reads and suspensions. */
     private long changeCount;
@@ -58,7 +67,9 @@ public final class InputDelayTracker {
     }
 
     public void recordReadEnd(boolean isSocketDrained, boolean isSuspended) {
-        mayHaveBacklog &= !isSocketDrained;
+        if (isSocketDrained) {
+            endBacklog();
+        }
         if (!isSocketDrained || isSuspended) {
             beginBacklog();
             if (!isSuspended) {
@@ -76,11 +87,28 @@ public final class InputDelayTracker {
         awaitEmptyPoll();
     }
 
+    /** Records that the socket was not read for so long that the client's requests can have waited on its own machine. */
+    public void recordClosedWindow() {
+        mayHaveSenderBacklog = true;
+    }
+
     /** An empty socket causes no read, so it shows only as a poll without input. */
     private void awaitEmptyPoll() {
         if (!hasSendTime) {
             long expectedChangeCount = changeCount;
-            scheduler.execute(() -> scheduler.execute(() -> mayHaveBacklog &= changeCount != expectedChangeCount));
+            scheduler.execute(() -> scheduler.execute(() -> {
+                if (changeCount == expectedChangeCount) {
+                    endBacklog();
+                }
+            }));
+        }
+    }
+
+    private void endBacklog() {
+        mayHaveBacklog = false;
+        if (mayHaveSenderBacklog) {
+            mayHaveSenderBacklog = false;
+            senderBacklogEndNanos = earliestArrivalClock.getAsLong() + SENDER_BACKLOG_NANOS;
         }
     }
 
@@ -88,7 +116,10 @@ public final class InputDelayTracker {
         changeCount++;
         if (!mayHaveBacklog && !hasSendTime) {
             mayHaveBacklog = true;
-            backlogStartNanos = earliestArrivalClock.getAsLong();
+            long arrivalNanos = earliestArrivalClock.getAsLong();
+            if (arrivalNanos >= senderBacklogEndNanos) {
+                backlogStartNanos = arrivalNanos;
+            }
         }
     }
 }

@@ -18,6 +18,7 @@ import com.nivaro.velocity.transport.NettyTransport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -28,6 +29,9 @@ final class ClientConnection extends FrameHandler implements ClientSession {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
 
     private static final int MAX_IDLE_BUFFER_BYTES = 4 << 10;
+
+    /** Shorter pauses are the flow control of a client that reads its responses. */
+    private static final long LONG_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final Shard shard;
     private final ClientConnections clients;
@@ -48,6 +52,7 @@ final class ClientConnection extends FrameHandler implements ClientSession {
     private boolean isFlushRequested;
     private boolean hasRecentInput;
     private long reportedBytes;
+    private long writabilityChangeNanos;
 
     private boolean isContinuationQueued;
 
@@ -122,6 +127,11 @@ final class ClientConnection extends FrameHandler implements ClientSession {
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
+        long nowNanos = MonotonicClock.nanoTime();
+        if (responses.isPaused() && nowNanos - writabilityChangeNanos >= LONG_PAUSE_NANOS) {
+            delayTracker.recordClosedWindow();
+        }
+        writabilityChangeNanos = nowNanos;
         responses.onWritabilityChanged();
         scheduleInput();
     }

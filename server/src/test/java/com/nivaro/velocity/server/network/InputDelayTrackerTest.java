@@ -50,6 +50,18 @@ class InputDelayTrackerTest {
     }
 
     @Test
+    void chargesAClosedWindowToInputThatFollowsAnEmptySocket() {
+        suspendForOneSecond();
+        tracker.recordClosedWindow();
+        runTasks();
+        nowNanos += SECOND / 10;
+        tracker.recordInput();
+        assertThat(tracker.getMaxDelayNanos(nowNanos)).isEqualTo(SECOND + SECOND / 10);
+        tracker.recordReadEnd(true, false);
+        assertThat(readAfterOneSecond(true)).isZero();
+    }
+
+    @Test
     void chargesNoBacklogToAWriteWithALaterSendTime() {
         readAfterOneSecond(false);
         tracker.setSendTime(2 * SECOND);
