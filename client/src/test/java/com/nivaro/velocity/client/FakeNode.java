@@ -31,6 +31,7 @@ import java.util.function.Consumer;
 final class FakeNode {
     volatile int shardCount = 2;
     volatile SchemaDescriptor schema = FakeCluster.SCHEMA;
+    volatile List<StreamHashing> hashings = List.of();
 
     /** Whether the node declines to forward writes, as a follower that lags does. */
     volatile boolean redirectsWrites;
@@ -103,7 +104,7 @@ final class FakeNode {
         schema = newSchema;
         sockets.forEach(socket -> sendFrame(socket, FrameType.SCHEMA_CHANGED, writer -> {
             newSchema.write(writer.writeVarLong(newSchema.getWireVersion()));
-            StreamHashing.writeAll(writer, List.of());
+            StreamHashing.writeAll(writer, hashings);
             newSchema.writeTrailer(writer);
         }));
     }
@@ -151,7 +152,7 @@ final class FakeNode {
                                     cluster.layout,
                                     schema,
                                     List.copyOf(cluster.owners.values()),
-                                    List.of(),
+                                    hashings,
                                     cluster.featureLevel)::write);
                 } else if (type == FrameType.CLOCK) {
                     sendTimes.add(frame.readLong());

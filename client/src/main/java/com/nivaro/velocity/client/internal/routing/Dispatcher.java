@@ -226,20 +226,26 @@ public final class Dispatcher {
     void dispatchWrites(int partition) {
         long nowNanos = MonotonicClock.nanoTime();
         table.forEach(request -> {
-            if (RollbackDetector.getWritePartition(request) == partition && request.pendingMask == 0) {
+            if (RollbackDetector.getWritePartition(request) == partition && request.isBlocked) {
                 dispatch(request, nowNanos);
             }
         });
     }
 
-    /** Continues an unrouted write whose partition is now known, or fails it with the {@code refusal} of that lookup. */
+    /**
+     * Continues an unrouted write whose partition is now known. The {@code refusal} of that lookup fails the write, unless an
+     * earlier attempt may still be answered.
+     */
     void onPartitionLookup(Request<?> write, @Nullable VelocityException refusal) {
-        if (isActive(write) && write.pendingMask == 0) {
-            if (refusal == null) {
-                dispatch(write, MonotonicClock.nanoTime());
-            } else {
-                failRequest(write, refusal);
-            }
+        if (!isActive(write) || !write.isBlocked) {
+            return;
+        }
+        if (refusal == null) {
+            dispatch(write, MonotonicClock.nanoTime());
+        } else if (write.pendingMask == 0) {
+            failRequest(write, refusal);
+        } else {
+            schedule(write, MonotonicClock.nanoTime() + ROUTER_HEDGE_DELAY_NANOS);
         }
     }
 
@@ -251,6 +257,7 @@ public final class Dispatcher {
 
     /** Makes the next attempt if one is possible, and leaves {@code request} scheduled or finished. */
     private void dispatch(Request<?> request, long nowNanos) {
+        request.isBlocked = false;
         if (request.kind == Request.Kind.DISCOVERY && pool.getMetadata() != null) {
             completeRequest(request, Request.NONE, new ByteReader());
         } else if (pool.getClientRefusal() != null) {
@@ -270,6 +277,7 @@ public final class Dispatcher {
                 || request.unconfirmedRefusal != null) {
             schedule(request, request.deadlineNanos);
         } else if (rollbackDetector.blocksRequest(request)) {
+            request.isBlocked = true;
             rollbackDetector.lookUpPartition(request);
             schedule(request, request.deadlineNanos);
         } else if (request.kind == Request.Kind.OPERATOR) {

@@ -8,6 +8,7 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.UnroutedRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +71,9 @@ public final class Request<T> extends ClientFuture<T> {
     int routedPartition = NONE;
 
     boolean hasPartitionLookup;
+
+    /** Whether the {@link RollbackDetector} holds back the next attempt. Earlier attempts can be pending. */
+    boolean isBlocked;
 
     long id;
 
@@ -171,7 +175,7 @@ public final class Request<T> extends ClientFuture<T> {
     }
 
     public boolean hasEffect() {
-        return type.hasEffect(body);
+        return partition != UnroutedRequest.PARTITION_LOOKUP && type.hasEffect(body);
     }
 
     /** Returns whether the call of this request makes one like it for every partition. */
@@ -214,7 +218,7 @@ public final class Request<T> extends ClientFuture<T> {
                                     : "the command may have taken effect, or may still; it is safe to repeat: ")
                             + cause.getMessage());
         }
-        if (type == FrameType.BIND && (possiblyLogged || pendingMask != 0)) {
+        if (type == FrameType.BIND && partition != UnroutedRequest.PARTITION_LOOKUP && (possiblyLogged || pendingMask != 0)) {
             return getErrorAfterBinding(cause);
         }
         return switch (cause.getCode()) {

@@ -79,7 +79,7 @@ final class RollbackDetector {
                     if (failure == null) {
                         write.routedPartition = partition;
                         dispatcher.onPartitionLookup(write, null);
-                    } else if (failure instanceof VelocityException refusal && !refusal.isOutcomeUnknown()) {
+                    } else if (failure instanceof VelocityException refusal) {
                         dispatcher.onPartitionLookup(write, refusal);
                     }
                 },
