@@ -116,6 +116,13 @@ final class FakeNode {
         sockets.forEach(socket -> sendFrame(socket, FrameType.OWNER_CHANGED, owner::write));
     }
 
+    void announceSuspects(Integer... nodeIds) {
+        sockets.forEach(socket -> sendFrame(
+                socket,
+                FrameType.SUSPECTS_CHANGED,
+                writer -> writer.writeList(List.of(nodeIds), (id, output) -> output.writeVarLong(id))));
+    }
+
     /** Ignores all further input of the current sockets, as after a network cut. New sockets work. */
     void silenceSockets() {
         silentSockets.addAll(sockets);

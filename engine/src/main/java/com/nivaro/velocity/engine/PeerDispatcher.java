@@ -5,6 +5,7 @@ import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.engine.delta.ShardDeltas;
 import com.nivaro.velocity.engine.feature.ShardFeatures;
 import com.nivaro.velocity.engine.host.ShardConfig;
+import com.nivaro.velocity.engine.liveness.ShardHeartbeats;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 
@@ -15,13 +16,16 @@ final class PeerDispatcher {
     private final InputClock inputClock;
     private final ShardDeltas deltas;
     private final ShardFeatures features;
+    private final ShardHeartbeats heartbeats;
 
     PeerDispatcher(
             ShardContext context,
             ReplicaSet replicas,
             InputClock inputClock,
             ShardDeltas deltas,
-            ShardFeatures features) {
+            ShardFeatures features,
+            ShardHeartbeats heartbeats) {
+        this.heartbeats = heartbeats;
         this.context = context;
         this.replicas = replicas;
         this.inputClock = inputClock;
@@ -42,6 +46,10 @@ final class PeerDispatcher {
             context.clockSampler().receiveRequest(fromNodeId, partition, frame);
             return;
         }
+        if (type == PeerMessageType.HEARTBEAT) {
+            heartbeats.receiveHeartbeat(fromNodeId, partition, frame);
+            return;
+        }
         if (type == PeerMessageType.ROUND_REQUEST) {
             context.messenger().acceptBroadcast(type, fromNodeId, frame);
             deltas.receiveRoundRequest(fromNodeId, frame, inputClock.readNanos());
@@ -60,7 +68,8 @@ final class PeerDispatcher {
         }
         switch (type) {
             case REPLICATION -> replica.getRaft().receiveMessage(fromNodeId, frame, inputClock.readNanos());
-            case CLOCK_REQUEST, ROUND_REQUEST -> {}
+            case CLOCK_REQUEST, ROUND_REQUEST, HEARTBEAT -> {}
+            case HEARTBEAT_REPLY -> heartbeats.receiveReply(fromNodeId, frame, inputClock.readNanos());
             case CLOCK_REPLY -> context.clockSampler().receiveReply(fromNodeId, frame);
             case DIGEST_SAMPLE ->
                 replica.getReplicaState()

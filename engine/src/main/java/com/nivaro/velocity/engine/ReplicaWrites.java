@@ -49,7 +49,7 @@ final class ReplicaWrites {
         restartTracker = new RestartTracker(raft);
         horizonLag = new HorizonLag(context.clock());
         admission = new WriteAdmission(context, raft, replicaState, () -> owner);
-        forwarder = new WriteForwarder(context, partition, raft);
+        forwarder = new WriteForwarder(context, partition, raft, admission::admitWrite);
         forwardedWriteReceiver =
                 new ForwardedWriteReceiver(context.messenger(), partition, raft, admission::admitWrite);
     }

@@ -14,6 +14,7 @@ import com.nivaro.velocity.engine.host.ClientSession;
 import com.nivaro.velocity.engine.host.RecoveredPartition;
 import com.nivaro.velocity.engine.host.ShardConfig;
 import com.nivaro.velocity.engine.host.ShardHost;
+import com.nivaro.velocity.engine.liveness.ShardHeartbeats;
 import com.nivaro.velocity.engine.request.RequestMeters;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
@@ -48,6 +49,7 @@ public final class Shard implements AutoCloseable {
     private final StatusReporter statusReporter;
     private final RequestDispatcher requestDispatcher;
     private final PeerDispatcher peerDispatcher;
+    private final ShardHeartbeats heartbeats;
     private long nextMeasurementNanos;
     private boolean hasDueWork;
 
@@ -73,8 +75,9 @@ public final class Shard implements AutoCloseable {
         meters = new RequestMeters(host);
         inputClock = new InputClock(host::getMonotonicNanos);
         statusReporter = new StatusReporter(context, replicas, meters);
+        heartbeats = new ShardHeartbeats(context, this::suspectNode, nowNanos);
         requestDispatcher = new RequestDispatcher(context, replicas, inputClock, meters, statusReporter, features);
-        peerDispatcher = new PeerDispatcher(context, replicas, inputClock, deltas, features);
+        peerDispatcher = new PeerDispatcher(context, replicas, inputClock, deltas, features, heartbeats);
         partitions.forEach(this::addReplica);
         nextMeasurementNanos = nowNanos;
     }
@@ -186,6 +189,11 @@ public final class Shard implements AutoCloseable {
         }
     }
 
+    /** Reports that the process of {@code nodeId} has ended. A false report costs at most an election. */
+    public void onPeerExited(int nodeId) {
+        heartbeats.onPeerExited(nodeId, inputClock.readNanos());
+    }
+
     /** Starts a checkpoint of every partition that has changed, so that the log can shrink. */
     public void requestCheckpoints() {
         replicas.getAll()
@@ -198,6 +206,7 @@ public final class Shard implements AutoCloseable {
         long nowNanos = context.clockSampler().readClocks();
         inputClock.invalidate();
         replicas.closeRemovedReplicas();
+        heartbeats.checkPeers(nowNanos);
         if (nowNanos >= nextMeasurementNanos) {
             meters.flushCounts();
             nextMeasurementNanos = Instants.getNextMultiple(nowNanos, MEASUREMENT_INTERVAL_NANOS);
@@ -205,6 +214,7 @@ public final class Shard implements AutoCloseable {
         long deadline = Math.min(nextMeasurementNanos, context.clockSampler().poll(replicas.getPartitions(), nowNanos));
         deadline = Math.min(deadline, features.beginPoll(nowNanos));
         replicas.beginPolls(nowNanos);
+        deadline = Math.min(deadline, heartbeats.sendHeartbeats(replicas.getPartitions(), nowNanos));
         host.flushReplication();
         deadline = Math.min(deadline, replicas.finishPolls(nowNanos));
         deadline = Math.min(deadline, features.endPoll(nowNanos));
@@ -293,6 +303,16 @@ public final class Shard implements AutoCloseable {
     @Override
     public void close() {
         replicas.close();
+    }
+
+    private void suspectNode(int nodeId) {
+        long nowNanos = host.getMonotonicNanos();
+        for (Replica replica : replicas.getAll()) {
+            if (replica.getRaft().getOwnerNodeId() == nodeId) {
+                replica.getRaft().suspectOwner(nowNanos);
+                replica.getWrites().getForwarder().onOwnerSuspected(nowNanos);
+            }
+        }
     }
 
     private Stream<Replica> streamPlacedReplicas() {

@@ -2,6 +2,7 @@ package com.nivaro.velocity.engine;
 
 import com.nivaro.velocity.engine.context.PeerMessageType;
 import com.nivaro.velocity.engine.context.ShardContext;
+import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.upgrade.FeatureGate;
 import com.nivaro.velocity.raft.context.RaftHost;
@@ -44,6 +45,17 @@ abstract class ShardRaftHost implements RaftHost {
     @Override
     public boolean isReachable(int nodeId) {
         return context.host().isReachable(nodeId);
+    }
+
+    @Override
+    public boolean isSuspected(int nodeId) {
+        return context.messenger().isSuspected(nodeId);
+    }
+
+    @Override
+    public boolean reversesSuccessors() {
+        // Preferred owners repeat every three partitions, and the parity is independent of the shard's index.
+        return Integer.bitCount(partition / ClusterLayout.ZONE_COUNT) % 2 == 1;
     }
 
     @Override

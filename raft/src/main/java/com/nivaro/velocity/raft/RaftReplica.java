@@ -194,6 +194,17 @@ public final class RaftReplica {
         }
     }
 
+    /**
+     * Reports that {@link RaftHost#isSuspected} has become true for the owner's node. The replica goes on following, and
+     * runs a PreVote until that ends. The PreVote succeeds only if another voter suspects the owner too.
+     */
+    public void suspectOwner(long nowNanos) {
+        if (getOwnerNodeId() != NO_NODE && !isOwner()) {
+            beginInput(nowNanos);
+            election.suspectOwner();
+        }
+    }
+
     /** Runs timers, applies and sends. Returns the time of the next call, which is {@code nowNanos} if work remains. */
     public long poll(long nowNanos) {
         if (!context.isPollRequested && nowNanos < deadlineNanos) {
@@ -276,12 +287,19 @@ public final class RaftReplica {
         return role instanceof OwnerRole;
     }
 
+    /** Returns whether this replica is a healthy voter that follows a known owner, while the voters are not changing. */
+    public boolean isHealthyFollower() {
+        return !isOwner()
+                && getOwnerNodeId() != NO_NODE
+                && context.canCampaign()
+                && !context.getConfiguration().isJoint();
+    }
+
     /** Returns whether this replica is a healthy follower that is in contact with its owner and keeps up with it. */
     public boolean isCurrentFollower(long nowNanos) {
         return role instanceof FollowerRole follower
-                && getOwnerNodeId() != NO_NODE
+                && isHealthyFollower()
                 && follower.isQuorumWithOwner()
-                && context.isHealthy()
                 && getFreshInstantNanos() > nowNanos - 2 * context.options.heartbeatNanos();
     }
 
@@ -309,7 +327,7 @@ public final class RaftReplica {
         if (isOwner()) {
             return "owner";
         }
-        return election.isCampaigning() ? "candidate" : "follower";
+        return election.isCampaigning() && getOwnerNodeId() == NO_NODE ? "candidate" : "follower";
     }
 
     /** Returns what an operator should know or do, or an empty string. */

@@ -25,6 +25,7 @@ import com.nivaro.velocity.server.metrics.ShardMetrics;
 import com.nivaro.velocity.server.network.Acceptor;
 import com.nivaro.velocity.server.network.NetworkContext;
 import com.nivaro.velocity.server.network.StartGate;
+import com.nivaro.velocity.server.network.exit.ExitWatchers;
 import com.nivaro.velocity.server.network.peer.NodeHello;
 import com.nivaro.velocity.server.network.peer.PeerAddresses;
 import com.nivaro.velocity.server.network.peer.PeerMonitor;
@@ -281,6 +282,9 @@ public final class Node implements AutoCloseable {
                 view, context.peerMonitor(), shards, metadata, transfers::serveTransfer, backups::acceptDownload));
         shards.forEach(ShardThread::startThread);
         startPeerMonitor(context.peerMonitor());
+        ExitWatchers exitWatchers =
+                register(new ExitWatchers(context, nodeId -> shards.forEach(shard -> shard.reportExit(nodeId))));
+        repeatTask(scheduler, exitWatchers::watchPeers, SLOW_TASK_INTERVAL);
         register(new MetadataDiscovery(context, metadata::offerState)).startPolling();
         monitor.addCounterSource(register(new BackgroundScrub(config, checkpoints.partitions(), rates))::addCounters);
         monitor.addCounterSource(new StartDamage(log, checkpoints.partitions().values())::addCounters);

@@ -48,6 +48,7 @@ final class FaultInjector {
         METADATA_OUTAGE,
         SLOW_LINK,
         CONNECTION_RESET,
+        FALSE_SUSPICION,
         DISORDER,
         SLOW_DISK,
         FULL_DISK,
@@ -219,6 +220,10 @@ final class FaultInjector {
             }
             case CONNECTION_RESET -> {
                 peers.subList(random.nextInt(2), peers.size()).forEach(peer -> node.resetConnection(peer.getId()));
+                yield () -> {};
+            }
+            case FALSE_SUSPICION -> {
+                peers.subList(random.nextInt(2), peers.size()).forEach(peer -> node.reportExit(peer.getId()));
                 yield () -> {};
             }
             case DISORDER -> {

@@ -4,6 +4,8 @@ import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.simulator.cluster.SimulatedNode;
+import com.nivaro.velocity.simulator.history.Operation;
 import com.nivaro.velocity.simulator.history.Operation.Append;
 import com.nivaro.velocity.simulator.history.Response;
 import com.nivaro.velocity.simulator.history.Response.Appended;
@@ -11,6 +13,8 @@ import com.nivaro.velocity.simulator.history.Response.Refusal;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 1 owns the card's partition, and the clients are in the zone of node 2. */
 class ForwardedWriteTest {
@@ -76,18 +80,70 @@ class ForwardedWriteTest {
         }
     }
 
-    @Test
-    void reportsAnUnknownOutcomeSoonAfterTheOwnerIsKilled() {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void passesAWriteToTheNextOwnerAfterAKill(int followerId) {
         try (Scenario scenario = new Scenario()) {
-            scenario.cluster.getNode(1).setPaused(true);
-            sendToFollower(scenario, scenario.createCharge(100));
-            scenario.runForMillis(5);
-            scenario.cluster.getNode(1).kill();
+            killOwnerWithUnansweredWrite(scenario, scenario.createCharge(100), followerId);
+            scenario.runForMillis(20);
+
+            assertThat(responses)
+                    .singleElement()
+                    .isInstanceOfSatisfying(
+                            Appended.class,
+                            appended -> assertThat(appended.values()).endsWith(1L, 100L));
+            scenario.cluster.getNode(1).start();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void reportsAnUnknownOutcomeIfTheNextOwnerRefusesTheWrite(int followerId) {
+        try (Scenario scenario = new Scenario()) {
+            scenario.cluster.getNodes().forEach(node -> node.setFullDisk(true));
+            killOwnerWithUnansweredWrite(scenario, scenario.createCharge(100), followerId);
+            scenario.runForMillis(20);
+
+            assertRefusal(ErrorCode.OUTCOME_UNKNOWN);
+            scenario.cluster.getNodes().forEach(node -> node.setFullDisk(false));
+            scenario.cluster.getNode(1).start();
+        }
+    }
+
+    @Test
+    void reportsAnUnknownOutcomeSoonAfterTheOwnerIsKilledWithoutASuccessor() {
+        try (Scenario scenario = new Scenario()) {
+            scenario.cluster.getNode(3).kill();
+            killOwnerWithUnansweredWrite(scenario, scenario.createCharge(100), 2);
             scenario.runForMillis(100);
 
             assertRefusal(ErrorCode.OUTCOME_UNKNOWN);
+            scenario.cluster.getNodes().forEach(SimulatedNode::start);
+        }
+    }
+
+    @Test
+    void reportsAnUnknownOutcomeInsteadOfADuplicateOfItsOwnAttempt() {
+        try (Scenario scenario = new Scenario()) {
+            scenario.runForMillis(100);
+            scenario.network.delayLink(1, 2, 1_000 * MILLISECOND);
+            sendToFollower(scenario, scenario.createCharge(100));
+            scenario.runForMillis(10);
+            scenario.cluster.getNode(1).kill();
+            scenario.runForMillis(30);
+
+            assertRefusal(ErrorCode.OUTCOME_UNKNOWN);
+            scenario.network.healAllNodes();
             scenario.cluster.getNode(1).start();
         }
+    }
+
+    private void killOwnerWithUnansweredWrite(Scenario scenario, Operation write, int followerId) {
+        scenario.runForMillis(100);
+        scenario.cluster.getNode(1).setPaused(true);
+        scenario.simulation.clients.sendAttempt(write, followerId, 5_000, responses::add);
+        scenario.runForMillis(5);
+        scenario.cluster.getNode(1).kill();
     }
 
     private void sendToFollower(Scenario scenario, Append charge) {

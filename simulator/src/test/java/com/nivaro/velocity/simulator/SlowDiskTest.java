@@ -61,6 +61,37 @@ class SlowDiskTest {
         }
     }
 
+    @Test
+    void commitsWithoutTheOwnersSlowSyncsAndThenHandsOver() {
+        try (Scenario scenario = new Scenario()) {
+            scenario.cluster.getNode(1).getDisk().setExtraSyncNanos(2_000 * MILLISECOND);
+            List<Response> responses = new ArrayList<>();
+            for (int count = 0; count < 20; count++) {
+                scenario.simulation.clients.sendAttempt(scenario.createCharge(1), 2, 20, responses::add);
+                scenario.runForMillis(25);
+                assertThat(responses).hasSize(count + 1).noneMatch(Refusal.class::isInstance);
+            }
+
+            assertThat(scenario.getOwnerId(0)).isNotEqualTo(1);
+            scenario.cluster.getNode(1).getDisk().setExtraSyncNanos(0);
+        }
+    }
+
+    @Test
+    void keepsTheOwnerWhileAllDisksAreSlow() {
+        try (Scenario scenario = new Scenario()) {
+            scenario.cluster
+                    .getNodes()
+                    .forEach(node -> node.getDisk().setExtraSyncNanos((420 - 70 * (node.getId() / 2)) * MILLISECOND));
+            for (int count = 0; count < 100; count++) {
+                scenario.simulation.clients.executeWrite(scenario.createCharge(1), _ -> {});
+                scenario.runForMillis(50);
+                assertThat(scenario.getOwnerId(0)).isEqualTo(1);
+            }
+            scenario.cluster.getNodes().forEach(node -> node.getDisk().setExtraSyncNanos(0));
+        }
+    }
+
     /** Returns charges that a checkpoint has moved to the disks. */
     private static List<Append> storeCharges(Scenario scenario, int count) {
         List<Append> charges = new ArrayList<>();

@@ -14,6 +14,10 @@ public enum PeerMessageType {
      * WallClockStep.Report}.
      */
     CLOCK_REPLY(20),
+    /** To a node that shares the partition, with {@code Feature.SHARD_HEARTBEATS}: an 8-byte stamp. */
+    HEARTBEAT(50),
+    /** The reply, from the shard that has read the heartbeat: its stamp. */
+    HEARTBEAT_REPLY(51),
     /** The reply to a {@link #BATCH_REQUEST}: the trimmed sequence number and a batch of deltas. */
     DELTA_BATCH(3),
     /**

@@ -4,6 +4,7 @@ import com.nivaro.velocity.engine.host.ShardConfig;
 import com.nivaro.velocity.engine.host.ShardHost;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Frames messages to partition replicas on any node, this one included. One message is open at a time. */
@@ -13,6 +14,10 @@ public final class PeerMessenger {
     private final ShardHost host;
     private ByteWriter openWriter = new ByteWriter(0);
     private int openPrefixOffset;
+    private List<Integer> suspectedNodeIds = List.of();
+
+    /** One bit for each node id modulo 64. A collision only adds heartbeats. */
+    private long replicationTrafficBits;
 
     public PeerMessenger(ShardConfig config, LayoutHolder layoutHolder, ShardHost host) {
         this.layoutHolder = layoutHolder;
@@ -22,6 +27,9 @@ public final class PeerMessenger {
 
     /** Starts a message and returns the writer for its body, which ends with {@link #endMessage}. */
     public ByteWriter beginMessage(PeerMessageType type, int nodeId, int partition) {
+        if (type == PeerMessageType.REPLICATION || type == PeerMessageType.FORWARDED_WRITES) {
+            replicationTrafficBits |= 1L << nodeId;
+        }
         return beginFrame(type, config.nodeId(), nodeId, partition);
     }
 
@@ -65,6 +73,25 @@ public final class PeerMessenger {
 
     public boolean isWritable(int nodeId) {
         return nodeId == config.nodeId() || host.isWritable(nodeId);
+    }
+
+    /** Returns whether a replica has written to {@code nodeId} since the last call for that node. */
+    public boolean takeReplicationTraffic(int nodeId) {
+        boolean hasTraffic = (replicationTrafficBits & 1L << nodeId) != 0;
+        replicationTrafficBits &= ~(1L << nodeId);
+        return hasTraffic;
+    }
+
+    /** Returns whether the reply of {@code nodeId} to a heartbeat of this shard is overdue. */
+    public boolean isSuspected(int nodeId) {
+        return !suspectedNodeIds.isEmpty() && suspectedNodeIds.contains(nodeId);
+    }
+
+    /** Returns whether {@code nodeIds} differs from the previous value. */
+    public boolean setSuspectedNodeIds(List<Integer> nodeIds) {
+        boolean hasChanged = !nodeIds.equals(suspectedNodeIds);
+        suspectedNodeIds = nodeIds;
+        return hasChanged;
     }
 
     public boolean isConnected(int nodeId) {

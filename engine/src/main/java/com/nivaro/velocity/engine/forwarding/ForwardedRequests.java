@@ -1,68 +1,79 @@
 package com.nivaro.velocity.engine.forwarding;
 
-import com.nivaro.velocity.engine.request.Request;
 import org.jspecify.annotations.Nullable;
 
-/** A ring of the requests that a follower has forwarded and for which it has no reply yet, by sequence number. */
+/** A ring of the writes that a follower has forwarded and for which it has no reply yet, by sequence number. */
 final class ForwardedRequests {
     private static final int INITIAL_CAPACITY = 16;
 
-    private @Nullable Request[] requests = new Request[INITIAL_CAPACITY];
-    private long[] sendNanos = new long[INITIAL_CAPACITY];
+    private @Nullable ForwardedWrite[] writes = new ForwardedWrite[INITIAL_CAPACITY];
     private long firstSequence;
     private long nextSequence;
+    private long bodyBytes;
+
+    long getFirstSequence() {
+        return firstSequence;
+    }
 
     long getNextSequence() {
         return nextSequence;
     }
 
-    /** Returns the number of requests that were added since the oldest remaining one, itself included. */
+    /** Returns the number of writes that were added since the oldest remaining one, itself included. */
     long getSpan() {
         return nextSequence - firstSequence;
     }
 
-    void addRequest(Request request, long nowNanos) {
-        if (getSpan() == requests.length) {
+    long getBodyBytes() {
+        return bodyBytes;
+    }
+
+    void addWrite(ForwardedWrite write) {
+        if (getSpan() == writes.length) {
             doubleCapacity();
         }
-        int slot = getSlot(nextSequence++);
-        requests[slot] = request;
-        sendNanos[slot] = nowNanos;
+        writes[getSlot(nextSequence++)] = write;
+        bodyBytes += write.body().length;
     }
 
-    /** Returns null if the request has been removed before. */
+    /** Returns null if the write has been removed before. */
     @Nullable
-    Request removeRequest(long sequence) {
-        if (sequence < firstSequence || sequence >= nextSequence) {
+    ForwardedWrite removeWrite(long sequence) {
+        ForwardedWrite write = sequence < firstSequence || sequence >= nextSequence ? null : writes[getSlot(sequence)];
+        if (write == null) {
             return null;
         }
-        Request request = requests[getSlot(sequence)];
-        requests[getSlot(sequence)] = null;
-        while (firstSequence < nextSequence && requests[getSlot(firstSequence)] == null) {
+        writes[getSlot(sequence)] = null;
+        bodyBytes -= write.body().length;
+        while (firstSequence < nextSequence && writes[getSlot(firstSequence)] == null) {
             firstSequence++;
         }
-        return request;
+        return write;
     }
 
-    /** Removes the oldest request if it was sent at or before {@code cutoffNanos}, and returns null otherwise. */
+    /** Removes the oldest write if it was sent at or before {@code cutoffNanos}, and returns null otherwise. */
     @Nullable
-    Request pollSentBy(long cutoffNanos) {
-        return sendNanos[getSlot(firstSequence)] <= cutoffNanos ? removeRequest(firstSequence) : null;
+    ForwardedWrite pollSentBy(long cutoffNanos) {
+        ForwardedWrite oldest = writes[getSlot(firstSequence)];
+        return oldest != null && oldest.sendNanos() <= cutoffNanos ? removeWrite(firstSequence) : null;
+    }
+
+    /** Removes the oldest write if its sequence number is below {@code endSequence}, and returns null otherwise. */
+    @Nullable
+    ForwardedWrite pollBefore(long endSequence) {
+        return firstSequence < endSequence ? removeWrite(firstSequence) : null;
     }
 
     private void doubleCapacity() {
-        @Nullable Request[] oldRequests = requests;
-        long[] oldSendNanos = sendNanos;
-        requests = new Request[2 * oldRequests.length];
-        sendNanos = new long[requests.length];
+        @Nullable ForwardedWrite[] oldWrites = writes;
+        writes = new ForwardedWrite[2 * oldWrites.length];
         for (long sequence = firstSequence; sequence < nextSequence; sequence++) {
             int slot = getSlot(sequence);
-            requests[slot] = oldRequests[slot % oldRequests.length];
-            sendNanos[slot] = oldSendNanos[slot % oldRequests.length];
+            writes[slot] = oldWrites[slot % oldWrites.length];
         }
     }
 
     private int getSlot(long sequence) {
-        return (int) (sequence & (requests.length - 1));
+        return (int) (sequence & (writes.length - 1));
     }
 }

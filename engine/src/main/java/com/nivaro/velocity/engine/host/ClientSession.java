@@ -20,6 +20,11 @@ public interface ClientSession {
         return false;
     }
 
+    /** Returns whether a former owner may have logged the request, so that neither a refusal nor a duplicate rules out its effect. */
+    default boolean hasUnknownAttempt() {
+        return false;
+    }
+
     /** Returns whether so many responses are unsent that reads should wait. */
     default boolean isBacklogged() {
         return false;

@@ -13,32 +13,70 @@ import java.util.concurrent.TimeUnit;
  *     {@code WriteAdmission} raises it for a partition that commits them quickly
  * @param outboxMemoryBytes the size of untrimmed secondary-key deltas beyond which the oldest move to disk
  * @param maxBackupEntryBytes the size of the log entries that a backup may record in memory between its steps
+ * @param failureTimeoutNanos the least delay of a heartbeat's reply, beyond the usual round trip, at which a shard suspects a node
  */
 public record EngineOptions(
         long checkpointBytes,
         long checkpointIntervalNanos,
         int maxPendingRequests,
         int outboxMemoryBytes,
-        long maxBackupEntryBytes) {
+        long maxBackupEntryBytes,
+        long failureTimeoutNanos) {
     public static final EngineOptions DEFAULTS = new EngineOptions(
-            64L << 20, TimeUnit.SECONDS.toNanos(60), 16_384, Outbox.DEFAULT_MEMORY_LIMIT_BYTES, Long.MAX_VALUE);
+            64L << 20,
+            TimeUnit.SECONDS.toNanos(60),
+            16_384,
+            Outbox.DEFAULT_MEMORY_LIMIT_BYTES,
+            Long.MAX_VALUE,
+            TimeUnit.MILLISECONDS.toNanos(23));
 
     public EngineOptions withCheckpointIntervalNanos(long value) {
-        return new EngineOptions(checkpointBytes, value, maxPendingRequests, outboxMemoryBytes, maxBackupEntryBytes);
+        return new EngineOptions(
+                checkpointBytes,
+                value,
+                maxPendingRequests,
+                outboxMemoryBytes,
+                maxBackupEntryBytes,
+                failureTimeoutNanos);
     }
 
     public EngineOptions withOutboxMemoryBytes(int value) {
         return new EngineOptions(
-                checkpointBytes, checkpointIntervalNanos, maxPendingRequests, value, maxBackupEntryBytes);
+                checkpointBytes,
+                checkpointIntervalNanos,
+                maxPendingRequests,
+                value,
+                maxBackupEntryBytes,
+                failureTimeoutNanos);
     }
 
     public EngineOptions withMaxPendingRequests(int value) {
         return new EngineOptions(
-                checkpointBytes, checkpointIntervalNanos, value, outboxMemoryBytes, maxBackupEntryBytes);
+                checkpointBytes,
+                checkpointIntervalNanos,
+                value,
+                outboxMemoryBytes,
+                maxBackupEntryBytes,
+                failureTimeoutNanos);
     }
 
     public EngineOptions withMaxBackupEntryBytes(long value) {
         return new EngineOptions(
-                checkpointBytes, checkpointIntervalNanos, maxPendingRequests, outboxMemoryBytes, value);
+                checkpointBytes,
+                checkpointIntervalNanos,
+                maxPendingRequests,
+                outboxMemoryBytes,
+                value,
+                failureTimeoutNanos);
+    }
+
+    public EngineOptions withFailureTimeoutNanos(long value) {
+        return new EngineOptions(
+                checkpointBytes,
+                checkpointIntervalNanos,
+                maxPendingRequests,
+                outboxMemoryBytes,
+                maxBackupEntryBytes,
+                value);
     }
 }

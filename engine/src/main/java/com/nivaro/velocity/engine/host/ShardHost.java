@@ -91,6 +91,12 @@ public interface ShardHost {
     /** Tells this shard's clients about a partition's new owner. */
     void onOwnerChanged(PartitionOwner owner);
 
+    /** Tells this shard's clients which nodes have not answered its heartbeats in time. */
+    default void onSuspectsChanged(List<Integer> nodeIds) {}
+
+    /** Reports for the log that a heartbeat has been unanswered for {@code timeoutNanos}. */
+    default void onPeerSuspected(int nodeId, long timeoutNanos) {}
+
     /** Tells this shard's clients about a newer schema, before any answer that uses it. */
     default void onSchemaChanged(Schema schema) {}
 

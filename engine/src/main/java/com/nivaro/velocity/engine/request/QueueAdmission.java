@@ -63,6 +63,11 @@ public final class QueueAdmission {
         }
 
         @Override
+        public boolean hasUnknownAttempt() {
+            return session.hasUnknownAttempt();
+        }
+
+        @Override
         public boolean isBacklogged() {
             return session.isBacklogged();
         }

@@ -45,17 +45,13 @@ public record Request(
     }
 
     public void refuse(ErrorCode code, String message) {
-        Responses.writeError(beginRefusal(code), id, code, message);
+        ErrorCode sentCode = adjustCode(code);
+        Responses.writeError(beginRefusal(sentCode), id, sentCode, message);
     }
 
     public void redirect(int ownerNodeId, long epoch) {
-        Responses.writeError(
-                beginRefusal(ErrorCode.NOT_OWNER),
-                id,
-                ErrorCode.NOT_OWNER,
-                "this node does not own the partition",
-                ownerNodeId,
-                epoch);
+        ErrorCode code = adjustCode(ErrorCode.NOT_OWNER);
+        Responses.writeError(beginRefusal(code), id, code, "this node does not own the partition", ownerNodeId, epoch);
     }
 
     /** Responds with an answer whose body {@code bodyEncoder} writes. */
@@ -68,6 +64,11 @@ public record Request(
 
     public void answerEmpty() {
         answer(writer -> {});
+    }
+
+    /** Only a conflict also rules out an earlier attempt. */
+    private ErrorCode adjustCode(ErrorCode code) {
+        return session.hasUnknownAttempt() && code != ErrorCode.IDENTITY_CONFLICT ? ErrorCode.OUTCOME_UNKNOWN : code;
     }
 
     private ByteWriter beginRefusal(ErrorCode code) {

@@ -55,6 +55,19 @@ public final class EntryAnswers implements AnswerSink {
         return openWriter;
     }
 
+    /** A caller that has made one attempt must not be told that the effect is an earlier caller's. */
+    @Override
+    public boolean acceptsRepetition() {
+        if (hasRequest(commandIndex)
+                && Objects.requireNonNull(sessions[commandIndex]).hasUnknownAttempt()) {
+            refuse(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "the write has taken effect, perhaps through this request's former owner");
+            return false;
+        }
+        return true;
+    }
+
     @Override
     public void endAnswer() {
         Objects.requireNonNull(openWriter).endLengthPrefix(openPrefixOffset);

@@ -18,6 +18,11 @@ public interface AnswerSink {
 
     void endAnswer();
 
+    /** Precedes the answer that an earlier write has taken effect. Returns false if the sink has ended the request instead. */
+    default boolean acceptsRepetition() {
+        return true;
+    }
+
     void refuse(ErrorCode code, String message);
 
     /** Lets {@code writer} write one answer, if there is a sink and a client waits. */
@@ -29,6 +34,11 @@ public interface AnswerSink {
         }
     }
 
+    /** As {@link #writeAnswer}, for a duplicate or a replay. */
+    static void writeRepeatedAnswer(@Nullable AnswerSink sink, Consumer<ByteWriter> writer) {
+        writeAnswer(sink != null && sink.acceptsRepetition() ? sink : null, writer);
+    }
+
     static void writeEmptyAnswer(@Nullable AnswerSink sink) {
         writeAnswer(sink, _ -> {});
     }
@@ -36,6 +46,7 @@ public interface AnswerSink {
     /** Writes the answer of a decision from the value of its outcome record. */
     static void writeOutcomeAnswer(@Nullable AnswerSink sink, byte[] outcome, boolean isReplayed) {
         writeAnswer(
-                sink, answer -> OutcomeRecord.writeOutcome(outcome, DecisionAnswer.beginAnswer(answer, isReplayed)));
+                isReplayed && sink != null && !sink.acceptsRepetition() ? null : sink,
+                answer -> OutcomeRecord.writeOutcome(outcome, DecisionAnswer.beginAnswer(answer, isReplayed)));
     }
 }

@@ -29,18 +29,18 @@ record RequestHandlers(PartitionComponents components, StreamAppliers streams) {
     }
 
     void applyDuplicate(ByteReader body, @Nullable AnswerSink sink) {
-        AnswerSink.writeAnswer(sink, answer -> writeDuplicateAnswer(body, answer));
+        AnswerSink.writeRepeatedAnswer(sink, answer -> writeDuplicateAnswer(body, answer));
     }
 
     void applyGuardedDuplicate(ByteReader body, @Nullable AnswerSink sink) {
-        AnswerSink.writeAnswer(sink, answer -> {
+        AnswerSink.writeRepeatedAnswer(sink, answer -> {
             OutcomeRecord.writeOutcome(body.readSizedBytes(), DecisionAnswer.beginAnswer(answer, true));
             writeDuplicateAnswer(body, answer);
         });
     }
 
     void applyReplayedAnswer(ByteReader body, @Nullable AnswerSink sink) {
-        AnswerSink.writeAnswer(
+        AnswerSink.writeRepeatedAnswer(
                 sink, answer -> answer.writeBytes(body.getArray(), body.getOffset(), body.getRemaining()));
     }
 
@@ -70,7 +70,7 @@ record RequestHandlers(PartitionComponents components, StreamAppliers streams) {
     }
 
     void applyRepeatedBinding(ByteReader body, @Nullable AnswerSink sink) {
-        AnswerSink.writeAnswer(sink, answer -> writeBindingAnswer(false, answer));
+        AnswerSink.writeRepeatedAnswer(sink, answer -> writeBindingAnswer(false, answer));
     }
 
     void applyDecision(ByteReader body, @Nullable AnswerSink sink) {

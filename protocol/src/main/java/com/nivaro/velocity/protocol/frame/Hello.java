@@ -23,6 +23,8 @@ public record Hello(Role role, int shardIndex) {
         METADATA_COPY('M'),
         CHECKPOINT_TRANSFER('T'),
         BACKUP('B'),
+        /** Between nodes, with {@code Feature.SHARD_HEARTBEATS}. Nothing follows the answer until the process ends. */
+        EXIT_WATCH('X'),
         /** {@code velocity cluster init}. A credential may follow, and the answer tells whether it created the cluster. */
         INITIALIZATION('I'),
         /** One step of that command, between nodes. */

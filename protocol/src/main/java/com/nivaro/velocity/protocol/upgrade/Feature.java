@@ -20,6 +20,9 @@ public enum Feature {
     /** Clients check their acknowledged offsets with {@code READ_POSITION}, and a lost one stops decisions. */
     POSITION_CHECKS(3),
 
+    /** Shards exchange heartbeats, and tell their clients which nodes they suspect. */
+    SHARD_HEARTBEATS(3),
+
     /** A replica's hard state records its machine and its silent voters. */
     DISK_CONFIRMATION(3),
 

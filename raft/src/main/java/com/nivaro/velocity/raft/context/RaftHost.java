@@ -25,6 +25,16 @@ public interface RaftHost {
         return true;
     }
 
+    /** Returns whether {@code nodeId} has left a heartbeat unanswered for much longer than usual. */
+    default boolean isSuspected(int nodeId) {
+        return false;
+    }
+
+    /** Returns the same on all replicas, and true for half of the groups, so that a failed node has two successors. */
+    default boolean reversesSuccessors() {
+        return false;
+    }
+
     /** Returns whether {@code nodeId} is known to be running, although its messages may be far behind. */
     default boolean hasRecentInput(int nodeId) {
         return false;

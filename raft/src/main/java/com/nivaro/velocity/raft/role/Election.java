@@ -7,20 +7,43 @@ import com.nivaro.velocity.raft.log.HardState;
 import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.message.Message.Vote;
 import com.nivaro.velocity.raft.message.Message.VoteRequest;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Detects a silent owner, campaigns with PreVote, and grants votes. Messages passed in are of the current epoch. Only a
- * voter campaigns, and its configuration cannot change meanwhile. A learner votes if asked: its log may be behind.
+ * voter campaigns, and its configuration cannot change once it has voted. A learner votes if asked: its log may be behind.
  */
 public final class Election {
     private static final long NO_EPOCH = -1;
+
+    /** The other follower usually suspects the owner a moment later. The interval doubles up to that of heartbeats. */
+    private static final long FIRST_RETRANSMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    /** For how long the PreVote request of a replica that yields to this one counts as its PreVote. */
+    private static final long YIELD_VALIDITY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** After a stall of the whole network, the owner's reply can arrive this much later than another voter's. */
+    private static final long STALL_END_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private final ReplicaContext context;
     private long ownerContactNanos;
     private long timeoutDeadlineNanos;
     private long retransmitNanos;
+    private long retransmitIntervalNanos;
+    private boolean isOwnerSuspected;
+
+    /** The suspicion of the owner does not count until then, because another voter was suspected too. */
+    private long stallEndNanos;
+
     private boolean isPreVoting;
-    private int preVoteMask;
+
+    /** Ids instead of a mask, because a replica that suspects its owner still takes that owner's configurations. */
+    private final Set<Integer> preVoterIds = new HashSet<>();
+
+    private int yieldingNodeId = NO_NODE;
+    private long yieldExpiryNanos;
     private boolean isVoteUnsynced;
 
     /** The epoch in which this replica voted for itself. Late votes still count after it has returned to PreVote. */
@@ -56,20 +79,33 @@ public final class Election {
     }
 
     public void stopCampaign() {
+        isOwnerSuspected = false;
         isPreVoting = false;
+        yieldingNodeId = NO_NODE;
         isVoteUnsynced = false;
         campaignEpoch = NO_EPOCH;
         resetTimeout();
     }
 
+    /** The messages of a suspected owner end no PreVote, because they also arrive from one that hears nothing. */
     public void onOwnerContact() {
         ownerContactNanos = context.activeNanos;
-        stopCampaign();
+        if (isOwnerSuspected) {
+            resetTimeout();
+        } else {
+            stopCampaign();
+        }
+    }
+
+    public void suspectOwner() {
+        isOwnerSuspected = true;
     }
 
     /** Forgets the owner, and starts a PreVote at the next poll. */
     public void expireTimeout() {
         timeoutDeadlineNanos = context.activeNanos;
+        isOwnerSuspected = false;
+        isVoteUnsynced = false;
         context.setOwner(NO_NODE);
     }
 
@@ -87,19 +123,27 @@ public final class Election {
             isVoteUnsynced = !context.isHardStateDurable();
         }
         if (activeNanos >= timeoutDeadlineNanos) {
-            context.setOwner(NO_NODE);
-            if (!isPreVoting && context.canCampaign() && context.isHardStateDurable()) {
-                isPreVoting = true;
-                preVoteMask = context.getOwnMask();
-                retransmitNanos = activeNanos;
-            }
+            expireTimeout();
+        } else if (isOwnerSuspected) {
+            isOwnerSuspected = context.host.isSuspected(context.getOwnerNodeId());
+            isPreVoting &= blamesOwner();
+        }
+        if ((activeNanos >= timeoutDeadlineNanos || blamesOwner())
+                && !isPreVoting
+                && context.canCampaign()
+                && context.isHardStateDurable()) {
+            isPreVoting = true;
+            preVoterIds.clear();
+            retransmitNanos = activeNanos;
+            retransmitIntervalNanos = FIRST_RETRANSMIT_NANOS;
         }
         isPreVoting &= context.canCampaign();
-        if (isPreVoting && context.getConfiguration().isMajority(preVoteMask)) {
+        if (isPreVoting && hasPreVoteMajority()) {
             startCampaign();
         }
         if (isCampaigning() && activeNanos >= retransmitNanos && context.isHardStateDurable()) {
-            retransmitNanos = activeNanos + context.options.heartbeatNanos();
+            retransmitNanos = activeNanos + retransmitIntervalNanos;
+            retransmitIntervalNanos = Math.min(2 * retransmitIntervalNanos, context.options.heartbeatNanos());
             VoteRequest request = new VoteRequest(
                     context.getEpoch(), isPreVoting, context.incarnation, getRank(), context.log.getLastPosition());
             for (int voterId : context.getConfiguration().getVoterIds()) {
@@ -108,9 +152,15 @@ public final class Election {
                 }
             }
         }
-        return timeoutDeadlineNanos > activeNanos
+        long delayNanos = timeoutDeadlineNanos > activeNanos
                 ? timeoutDeadlineNanos - activeNanos
                 : context.options.heartbeatNanos();
+        if (isOwnerSuspected && !isPreVoting) {
+            return Math.min(delayNanos, FIRST_RETRANSMIT_NANOS);
+        }
+        return isPreVoting && retransmitNanos > activeNanos
+                ? Math.min(delayNanos, retransmitNanos - activeNanos)
+                : delayNanos;
     }
 
     /** Enters the next epoch as a candidate. Requests go out once the replica's own vote is durable. */
@@ -120,6 +170,7 @@ public final class Election {
         voteMask = context.getOwnMask();
         excludedMask = 0;
         retransmitNanos = context.activeNanos;
+        retransmitIntervalNanos = context.options.heartbeatNanos();
         saveVote(campaignEpoch, context.nodeId);
         context.setOwner(NO_NODE);
     }
@@ -144,6 +195,9 @@ public final class Election {
                 saveVote(context.getEpoch(), candidateId);
             }
             context.sendWhenDurable(candidateId, new Vote(context.getEpoch(), false, request.incarnation()));
+        } else if (context.getOwnerNodeId() == NO_NODE && dependsOnOwnVote(candidateId)) {
+            // This epoch can have no owner, so nothing is gained by waiting for the timeout.
+            expireTimeout();
         }
     }
 
@@ -151,38 +205,84 @@ public final class Election {
         if (vote.candidateIncarnation() != context.incarnation) {
             return;
         }
-        int mask = context.getConfiguration().getMask(voterId);
         if (vote.isPreVote()) {
-            preVoteMask |= mask;
+            preVoterIds.add(voterId);
         } else if (campaignEpoch == vote.epoch()) {
-            voteMask |= mask;
+            voteMask |= context.getConfiguration().getMask(voterId);
         }
     }
 
     private void answerPreVote(int candidateId, VoteRequest request) {
-        int ownerNodeId = context.getOwnerNodeId();
-        boolean hasLiveOwner = ownerNodeId == context.nodeId
-                || (ownerNodeId != NO_NODE
-                        && context.activeNanos - ownerContactNanos < context.electionBackoff.getTimeoutNanos() / 2);
-        if (hasLiveOwner || !context.isHardStateDurable()) {
-            return;
-        }
         LogPosition last = context.log.getLastPosition();
-        if (last.isAfter(request.last())) {
-            // A removed voter asks until its replica is deleted, and must not shorten the timeout.
-            if (!isCampaigning() && context.getConfiguration().getMask(candidateId) != 0) {
-                expireTimeout();
-            }
-            return;
-        }
         // Of two replicas that start a PreVote together, only one proceeds, so that the vote does not split.
         // Their maps may differ, so each states its own rank.
-        boolean outranksCandidate = isPreVoting
-                && last.equals(request.last())
+        boolean outranksCandidate = last.equals(request.last())
                 && (getRank() == request.rank() ? context.nodeId < candidateId : getRank() < request.rank());
-        if (!outranksCandidate) {
+        if ((outranksCandidate || last.isAfter(request.last())) && !context.host.isSuspected(candidateId)) {
+            // The candidate has lost the owner and would grant this replica's PreVote, so asking it would only take
+            // time.
+            yieldingNodeId = candidateId;
+            yieldExpiryNanos = context.activeNanos + YIELD_VALIDITY_NANOS;
+        }
+        if (hasLiveOwner() || !context.isHardStateDurable()) {
+            return;
+        }
+        if (last.isAfter(request.last())) {
+            // A removed voter asks until its replica is deleted, and must not shorten the timeout. A campaign has
+            // failed if
+            // the only other running voter has not followed it.
+            if (isCampaigning()
+                    ? !isPreVoting && dependsOnOwnVote(candidateId)
+                    : context.getConfiguration().getMask(candidateId) != 0) {
+                expireTimeout();
+            }
+        } else if (!outranksCandidate || !(isPreVoting || (blamesOwner() && context.canCampaign()))) {
             context.send(candidateId, new Vote(context.getEpoch(), true, request.incarnation()));
         }
+    }
+
+    /** Returns whether the owner is the only suspected voter. Otherwise the fault is probably this node's or everyone's. */
+    private boolean blamesOwner() {
+        if (!isOwnerSuspected) {
+            return false;
+        }
+        for (int voterId : context.getConfiguration().getVoterIds()) {
+            if (voterId != context.getOwnerNodeId() && context.host.isSuspected(voterId)) {
+                stallEndNanos = context.activeNanos + STALL_END_NANOS;
+            }
+        }
+        return context.activeNanos >= stallEndNanos;
+    }
+
+    private boolean hasPreVoteMajority() {
+        int mask = context.getOwnMask();
+        for (int voterId : context.getConfiguration().getVoterIds()) {
+            boolean yields = voterId == yieldingNodeId && context.activeNanos < yieldExpiryNanos;
+            mask |= yields || preVoterIds.contains(voterId)
+                    ? context.getConfiguration().getMask(voterId)
+                    : 0;
+        }
+        return context.getConfiguration().isMajority(mask);
+    }
+
+    private boolean hasLiveOwner() {
+        int ownerNodeId = context.getOwnerNodeId();
+        return ownerNodeId == context.nodeId
+                || (ownerNodeId != NO_NODE
+                        && !blamesOwner()
+                        && context.activeNanos - ownerContactNanos < context.electionBackoff.getTimeoutNanos() / 2);
+    }
+
+    /** Returns whether {@code candidateId} is running, and the other running voters are no majority without this one. */
+    private boolean dependsOnOwnVote(int candidateId) {
+        int mask = 0;
+        for (int voterId : context.getConfiguration().getVoterIds()) {
+            if (voterId != context.nodeId && !context.host.isSuspected(voterId)) {
+                mask |= context.getConfiguration().getMask(voterId);
+            }
+        }
+        return (mask & context.getConfiguration().getMask(candidateId)) != 0
+                && !context.getConfiguration().isMajority(mask);
     }
 
     private void saveVote(long epoch, int candidateId) {
@@ -191,8 +291,9 @@ public final class Election {
     }
 
     private int getRank() {
-        return context.getConfiguration()
+        int rank = context.getConfiguration()
                 .getRank(context.nodeId, context.getMembership().preferredOwnerId());
+        return context.host.reversesSuccessors() && (rank == 1 || rank == 2) ? 3 - rank : rank;
     }
 
     private void resetTimeout() {

@@ -119,6 +119,7 @@ public final class FollowerProgress {
     /** A handover stops all writes until its target has the whole log, so the target must be near the end of it. */
     boolean canTakeOver() {
         return isEligible
+                && !context.host.isSuspected(nodeId)
                 && isResponsive()
                 && (verifiedMatchIndex >= log.getCommitIndex()
                         || context.activeNanos - drainedNanos <= 2 * context.options.heartbeatNanos());

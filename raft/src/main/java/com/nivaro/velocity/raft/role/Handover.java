@@ -35,6 +35,10 @@ public final class Handover {
     private int backoffShift;
     private long failbackOffsetNanos = UNKNOWN_OFFSET;
 
+    // The last index at an instant at which the owner's disk stalled, or 0, and when a follower must have synced it.
+    private long stalledIndex;
+    private long stallCheckNanos;
+
     /** The last freshness round that had started while no follower had a lower penalty. */
     private long lastBestRound;
 
@@ -50,6 +54,7 @@ public final class Handover {
     void reset() {
         target = null;
         sampledIndex = 0;
+        stalledIndex = 0;
         lastBestRound = context.rounds.getStartedRound();
         lastBestNanos = context.activeNanos;
         failbackOffsetNanos = UNKNOWN_OFFSET;
@@ -121,9 +126,7 @@ public final class Handover {
         }
         // When a third node fails, the owner can notice it before the follower has reported the same.
         boolean isOutranked = context.activeNanos - lastBestNanos > timeoutNanos / 2;
-        boolean isOutpaced = best != null
-                && context.writes.isStalled()
-                && best.getVerifiedMatchIndex() > context.log.getDurableIndex();
+        boolean isOutpaced = best != null && isOutpacedBy(best);
         return context.isShuttingDown || isLeaving || isOutpaced || isOutranked ? best : null;
     }
 
@@ -132,6 +135,24 @@ public final class Handover {
         return preferred.canTakeOver()
                 && preferred.getPenalty() <= context.penalty.getCurrentValue()
                 && !preferred.stallsMoreThanOwner();
+    }
+
+    /** While all disks are slow, a follower is ahead now and then, but it does not sync new entries promptly. */
+    private boolean isOutpacedBy(FollowerProgress follower) {
+        long activeNanos = context.activeNanos;
+        if (!context.writes.isStalled()) {
+            stalledIndex = 0;
+            return false;
+        }
+        if (stalledIndex > 0 && activeNanos < stallCheckNanos) {
+            return false;
+        }
+        boolean isOutpaced = stalledIndex > context.log.getDurableIndex()
+                && follower.getVerifiedMatchIndex() >= stalledIndex
+                && activeNanos < stallCheckNanos + timeoutNanos / 4;
+        stalledIndex = context.log.getLastIndex();
+        stallCheckNanos = activeNanos + timeoutNanos / 4;
+        return isOutpaced;
     }
 
     private static boolean isBetterTarget(FollowerProgress follower, FollowerProgress other) {

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.config;
 
+import com.nivaro.velocity.engine.host.EngineOptions;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.Limits;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.Load;
 import org.snakeyaml.engine.v2.api.LoadSettings;
@@ -44,6 +46,7 @@ public record NodeConfig(
         long scrubIntervalMillis,
         long shutdownDelayMillis,
         long clockToleranceMillis,
+        long failureTimeoutMillis,
         NodeEnvironment environment) {
     private static final int MAX_SHARD_COUNT = 256;
     private static final int MAX_DEFAULT_SHARD_COUNT = 16;
@@ -55,6 +58,11 @@ public record NodeConfig(
 
     /** Cluster time can trail correct clocks by the age of a sample. */
     private static final long MIN_CLOCK_TOLERANCE_MILLIS = 2_000;
+
+    private static final long MIN_FAILURE_TIMEOUT_MILLIS = 5;
+
+    /** The election timeout of each partition takes effect by then anyway. */
+    private static final long MAX_FAILURE_TIMEOUT_MILLIS = 1_000;
 
     private static final List<String> NODE_KEYS = List.of("id", "zone", "address");
     private static final List<String> KEYS = List.of(
@@ -81,6 +89,7 @@ public record NodeConfig(
             "wal_size_limit",
             "scrub_interval",
             "shutdown_delay",
+            "failure_timeout",
             "clock_tolerance");
 
     /** Reads {@code file} and the schema file that it names. Every exception names the file and the cause. */
@@ -134,6 +143,7 @@ public record NodeConfig(
                         ? root.getDurationMillis("shutdown_delay")
                         : DEFAULT_SHUTDOWN_DELAY_MILLIS,
                 parseClockTolerance(root),
+                parseFailureTimeout(root),
                 environment);
     }
 
@@ -148,6 +158,21 @@ public record NodeConfig(
     /** Returns the partitions that a new cluster puts on this node. */
     public List<Integer> getPartitions() {
         return layout.getPartitions(nodeId, 0, 1);
+    }
+
+    /**
+     * A lower value shortens the gap after a pause or a cut by as much. The default is higher because every stall above
+     * it costs an election; lower it on dedicated CPUs. Measurements: {@code journal/design/failure-detection.md}.
+     */
+    private static long parseFailureTimeout(ConfigSection root) {
+        long millis = root.hasKey("failure_timeout")
+                ? root.getDurationMillis("failure_timeout")
+                : TimeUnit.NANOSECONDS.toMillis(EngineOptions.DEFAULTS.failureTimeoutNanos());
+        if (millis < MIN_FAILURE_TIMEOUT_MILLIS || millis > MAX_FAILURE_TIMEOUT_MILLIS) {
+            throw root.createError("failure_timeout=%sms must be from %sms to %sms"
+                    .formatted(millis, MIN_FAILURE_TIMEOUT_MILLIS, MAX_FAILURE_TIMEOUT_MILLIS));
+        }
+        return millis;
     }
 
     private static long parseClockTolerance(ConfigSection root) {

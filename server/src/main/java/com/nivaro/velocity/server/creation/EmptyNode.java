@@ -187,7 +187,7 @@ public final class EmptyNode implements ConnectionRouter {
                     connection.sendAnswer(stored.state()::write);
                 }
             }
-            case CLIENT, CHECKPOINT_TRANSFER, BACKUP -> connection.sendRefusal(createWaitingError());
+            case CLIENT, CHECKPOINT_TRANSFER, EXIT_WATCH, BACKUP -> connection.sendRefusal(createWaitingError());
         }
     }
 

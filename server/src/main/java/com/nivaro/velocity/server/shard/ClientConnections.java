@@ -47,6 +47,7 @@ final class ClientConnections {
     private long lossCount;
     private boolean hasOldDecisionIds;
     private long bufferBytes;
+    private List<Integer> suspectedNodeIds = List.of();
 
     ClientConnections(NetworkContext context) {
         this.context = context;
@@ -83,6 +84,11 @@ final class ClientConnections {
                         context.view().getState().featureLevels().activeLevel())
                 .write(writer);
         writer.endLengthPrefix(prefixOffset);
+        if (!suspectedNodeIds.isEmpty()) {
+            prefixOffset = FrameType.SUSPECTS_CHANGED.beginFrame(writer);
+            writeSuspects(writer);
+            writer.endLengthPrefix(prefixOffset);
+        }
         return connection;
     }
 
@@ -138,6 +144,15 @@ final class ClientConnections {
 
     void announceOwner(PartitionOwner owner) {
         sendToAllClients(FrameType.OWNER_CHANGED, owner::write);
+    }
+
+    void announceSuspects(List<Integer> nodeIds) {
+        suspectedNodeIds = nodeIds;
+        sendToAllClients(FrameType.SUSPECTS_CHANGED, this::writeSuspects);
+    }
+
+    private void writeSuspects(ByteWriter writer) {
+        writer.writeList(suspectedNodeIds, (nodeId, output) -> output.writeVarLong(nodeId));
     }
 
     void announceLayout(ClusterLayout newLayout) {

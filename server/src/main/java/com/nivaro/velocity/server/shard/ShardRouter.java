@@ -8,6 +8,7 @@ import com.nivaro.velocity.server.metadata.ClusterView;
 import com.nivaro.velocity.server.network.ChannelStreams;
 import com.nivaro.velocity.server.network.ConnectionRouter;
 import com.nivaro.velocity.server.network.IncomingConnection;
+import com.nivaro.velocity.server.network.exit.ExitSocket;
 import com.nivaro.velocity.server.network.peer.PeerMonitor;
 import com.nivaro.velocity.server.security.Caller;
 import java.util.List;
@@ -64,6 +65,10 @@ public record ShardRouter(
             case CHECKPOINT_TRANSFER -> {
                 int nodeId = connection.authenticateNode(hello, rest);
                 connection.startTransfer(streams -> transferHandler.accept(streams, nodeId));
+            }
+            case EXIT_WATCH -> {
+                connection.authenticateNode(hello, rest);
+                ExitSocket.acceptConnection(connection);
             }
             case BACKUP -> {
                 BackupTicket ticket = BackupTicket.read(rest);

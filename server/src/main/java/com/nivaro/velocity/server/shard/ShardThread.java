@@ -19,6 +19,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameBuffer;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
+import com.nivaro.velocity.protocol.upgrade.Feature;
 import com.nivaro.velocity.protocol.upgrade.FeatureGate;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.metadata.DecisionIdRules;
@@ -156,7 +157,9 @@ public final class ShardThread implements ShardHost {
                 LogMemory.createRaftOptions(
                         config.environment().heapBytes(), context.getLayout().getPartitionCount()),
                 LogMemory.createEngineOptions(
-                        config.environment().heapBytes(), context.getLayout().getPartitionCount()));
+                                config.environment().heapBytes(),
+                                context.getLayout().getPartitionCount())
+                        .withFailureTimeoutNanos(TimeUnit.MILLISECONDS.toNanos(config.failureTimeoutMillis())));
         shard = new Shard(shardConfig, this, partitions);
         shard.updateSchema(context.view().getSchema());
         shard.recordReachedEpoch(context.view().getState().serviceHistory().getReachedEpoch());
@@ -217,9 +220,15 @@ public final class ShardThread implements ShardHost {
         return isShardCatchingUp;
     }
 
-    /** Starts a PreVote for the partitions that {@code nodeId} owns, which fails if another replica still hears it. */
+    /** Until the shards exchange heartbeats, starts a PreVote for the partitions that the silent {@code nodeId} owns. */
     public void suspectNode(int nodeId) {
-        executeTask(() -> getShard().onPeerDisconnected(nodeId));
+        if (!getFeatureGate().isActive(Feature.SHARD_HEARTBEATS)) {
+            executeTask(() -> getShard().onPeerDisconnected(nodeId));
+        }
+    }
+
+    public void reportExit(int nodeId) {
+        executeTask(() -> getShard().onPeerExited(nodeId));
     }
 
     /** Hands ownership over, and returns a future of whether writes still depend on the shard. May be repeated. */
@@ -361,6 +370,21 @@ public final class ShardThread implements ShardHost {
             observer.addWonElection();
         }
         clients.announceOwner(owner);
+    }
+
+    @Override
+    public void onSuspectsChanged(List<Integer> nodeIds) {
+        clients.announceSuspects(nodeIds);
+    }
+
+    @Override
+    public void onPeerSuspected(int nodeId, long timeoutNanos) {
+        LOGGER.info(
+                "node {} suspects node {} on shard {}, after {} ms without a reply",
+                context.config().nodeId(),
+                nodeId,
+                shardIndex,
+                TimeUnit.NANOSECONDS.toMillis(timeoutNanos));
     }
 
     @Override

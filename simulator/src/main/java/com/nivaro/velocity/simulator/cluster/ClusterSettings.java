@@ -89,7 +89,8 @@ public record ClusterSettings(
         EngineOptions engineOptions = EngineOptions.DEFAULTS
                 .withCheckpointIntervalNanos(pickValue(random, 60, 250, 1000, 60_000) * MILLISECOND)
                 .withMaxPendingRequests(pickValue(random, 8, 1000, 1000))
-                .withOutboxMemoryBytes(pickValue(random, 0, 100, 400, EngineOptions.DEFAULTS.outboxMemoryBytes()));
+                .withOutboxMemoryBytes(pickValue(random, 0, 100, 400, EngineOptions.DEFAULTS.outboxMemoryBytes()))
+                .withFailureTimeoutNanos(pickValue(random, 0, 3, 23) * MILLISECOND);
         return new ClusterSettings(
                 pickValue(random, 1, 2, 3, 4), 2, pickValue(random, 0, 5, 10_000), raftOptions, engineOptions);
     }

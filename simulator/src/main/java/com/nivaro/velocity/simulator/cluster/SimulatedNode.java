@@ -100,6 +100,11 @@ public final class SimulatedNode {
         }
     }
 
+    /** Tells {@code peerId} that this node's process has ended, whether or not it has. */
+    public void reportExit(int peerId) {
+        cluster.getNode(peerId).submitToShards(shard -> shard.onPeerExited(id));
+    }
+
     /** Freezes or resumes the process. Its input waits meanwhile. */
     public void setPaused(boolean paused) {
         isPaused = paused;

@@ -32,6 +32,7 @@ import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -73,6 +74,11 @@ public final class Connection {
     private boolean ready;
     private boolean closed;
     private boolean probing;
+    private boolean isSuspected;
+
+    /** The nodes that this shard suspects. */
+    private List<Integer> suspectedNodeIds = List.of();
+
     private long schemaVersion;
     private long clockDifferenceMillis;
     private int failureCount;
@@ -136,9 +142,23 @@ public final class Connection {
         return isWritable() && !isFailing();
     }
 
-    /** Returns whether the last socket has failed, or this one has left a PING unanswered. */
+    /** Returns whether this shard has reported that {@code otherNodeId} does not answer its heartbeats in time. */
+    public boolean suspectsNode(int otherNodeId) {
+        return suspectedNodeIds.contains(otherNodeId);
+    }
+
+    /** Returns whether the other replicas of one of this shard's partitions suspect its node. */
+    public boolean isSuspected() {
+        return isSuspected;
+    }
+
+    public void setSuspected(boolean value) {
+        isSuspected = value;
+    }
+
+    /** Returns whether the node is suspected, the last socket has failed, or this one has left a PING unanswered. */
     public boolean isFailing() {
-        return failureCount > 0 || (probing && silentCheckCount >= UNRESPONSIVE_AFTER_CHECKS);
+        return isSuspected || failureCount > 0 || (probing && silentCheckCount >= UNRESPONSIVE_AFTER_CHECKS);
     }
 
     /** Returns whether several sockets in a row have failed. A single failure also happens to a node that is up. */
@@ -148,7 +168,7 @@ public final class Connection {
 
     /** Unlike {@link #isFailing}, this is false while a lost socket is replaced promptly. */
     public boolean isUnreachable() {
-        return hasFailed() || ((probing || !ready) && silentCheckCount >= UNRESPONSIVE_AFTER_CHECKS);
+        return isSuspected || hasFailed() || ((probing || !ready) && silentCheckCount >= UNRESPONSIVE_AFTER_CHECKS);
     }
 
     public String describeState() {
@@ -283,6 +303,7 @@ public final class Connection {
         nodeClock = new NodeClock(handshake::readWallMillis);
         ready = false;
         probing = false;
+        suspectedNodeIds = List.of();
         unansweredCount = 0;
         lastFailure = reason;
         output.clear();
@@ -321,6 +342,9 @@ public final class Connection {
             }
         } else if (ready && type == FrameType.OWNER_CHANGED) {
             listener.updateOwner(PartitionOwner.read(frame));
+        } else if (ready && type == FrameType.SUSPECTS_CHANGED) {
+            suspectedNodeIds = frame.readList(ByteReader::readVarInt);
+            listener.updateSuspicions();
         } else if (ready && type == FrameType.LAYOUT_CHANGED) {
             listener.receiveLayout(frame);
         } else if (ready && type == FrameType.SCHEMA_CHANGED) {

@@ -40,4 +40,7 @@ public interface ConnectionListener {
     void onUnresponsive(Connection connection);
 
     void onDisconnected(Connection connection);
+
+    /** Called when the result of {@link Connection#suspectsNode} has changed. */
+    void updateSuspicions();
 }

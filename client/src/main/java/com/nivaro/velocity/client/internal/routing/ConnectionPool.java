@@ -18,10 +18,12 @@ import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -299,6 +301,33 @@ public final class ConnectionPool implements ConnectionListener {
             dispatcher.getRollbackDetector().onConnectionsChanged(metadata);
         }
         dispatcher.onDisconnected(connection);
+        // The dispatcher may be iterating over its requests.
+        eventLoop.execute(this::updateSuspicions);
+    }
+
+    @Override
+    public void updateSuspicions() {
+        Set<Connection> suspects = new HashSet<>();
+        for (PartitionRoute route : routes) {
+            Connection suspect = route.findSuspect();
+            if (suspect != null) {
+                suspects.add(suspect);
+            }
+        }
+        List<Connection> newSuspects = new ArrayList<>();
+        forEachConnection(connection -> {
+            boolean isSuspected = suspects.contains(connection);
+            if (isSuspected && !connection.isSuspected()) {
+                newSuspects.add(connection);
+            }
+            connection.setSuspected(isSuspected);
+        });
+        for (Connection connection : newSuspects) {
+            for (PartitionRoute route : routes) {
+                route.recordDisconnection(connection);
+            }
+            dispatcher.onUnresponsive(connection);
+        }
     }
 
     @Override

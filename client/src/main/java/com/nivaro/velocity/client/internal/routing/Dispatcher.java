@@ -187,25 +187,28 @@ public final class Dispatcher {
         });
     }
 
-    /** Sends the writes that wait at a silent follower to their owners. */
+    /** Sends the requests that wait at a silent or suspected node to another one. */
     void onUnresponsive(Connection connection) {
         long nowNanos = MonotonicClock.nanoTime();
         table.forEach(request -> {
-            if ((request.kind == Request.Kind.WRITE || request.kind == Request.Kind.UNROUTED)
-                    && request.findPendingIndex(connection) != Request.NONE) {
+            if (request.findPendingIndex(connection) != Request.NONE
+                    && (request.kind == Request.Kind.WRITE
+                            || request.kind == Request.Kind.UNROUTED
+                            || (canTryAnotherReplica(request) && !request.expectsAnswer()))) {
                 dispatch(request, nowNanos);
             }
         });
     }
 
     /** Sends the partition's writes to its new owner at once, as the previous one may never answer. Those that wait at
-     * {@code forwarder} stay there, because it still answers them. */
+     * {@code forwarder} or another follower stay there, because it still answers them. */
     void onOwnerChanged(int partition, @Nullable Connection forwarder) {
         long nowNanos = MonotonicClock.nanoTime();
         table.forEach(request -> {
             if (request.kind == Request.Kind.WRITE
                     && request.partition == partition
-                    && (forwarder == null || request.findPendingIndex(forwarder) == Request.NONE)) {
+                    && !request.isForwardedBy(forwarder)
+                    && !request.isForwardedBy(request.forwarder)) {
                 request.retryCount = 0;
                 dispatch(request, nowNanos);
             }
@@ -293,7 +296,10 @@ public final class Dispatcher {
             PartitionRoute route = pool.getRoute(request.partition);
             request.setCandidates(route.getConnections());
             if (request.kind == Request.Kind.WRITE) {
-                dispatchToReplica(request, route.chooseWriteIndex(request, nowNanos), nowNanos);
+                int index = route.chooseWriteIndex(request, nowNanos);
+                request.forwarder =
+                        route.isFollower(index) && request.type.isForwardable() ? request.candidates[index] : null;
+                dispatchToReplica(request, index, nowNanos);
             } else if (request.pinnedNodeId != NodeAddress.NO_NODE) {
                 dispatchToReplica(request, route.findIndex(request.pinnedNodeId), nowNanos);
             } else {
@@ -333,7 +339,7 @@ public final class Dispatcher {
     private void dispatchRead(Request<?> request, PartitionRoute route, long nowNanos) {
         int index = route.chooseReadIndex(request.readClass, request.triedMask | request.pendingMask);
         boolean hedging = request.pendingMask != 0;
-        boolean needsBudget = hedging && request.retryCount < MAX_HEDGE_DENIAL_COUNT;
+        boolean needsBudget = request.expectsAnswer() && request.retryCount < MAX_HEDGE_DENIAL_COUNT;
         if (index == Request.NONE || (needsBudget && !hedgeBudget.tryAcquireAttempt())) {
             request.triedMask = request.pendingMask;
             schedule(

@@ -127,6 +127,27 @@ public final class PartitionRoute {
         return localIndex != ownerIndex && connections[localIndex].isResponsive() ? connections[localIndex] : null;
     }
 
+    boolean isFollower(int index) {
+        return ownerIndex != Request.NONE && index != ownerIndex;
+    }
+
+    /** Returns the one replica whose node both others suspect. A node that is cut off suspects both others itself. */
+    @Nullable
+    Connection findSuspect() {
+        Connection suspect = null;
+        for (int index = 0; index < Math.min(connections.length, REPLICA_COUNT); index++) {
+            int nodeId = connections[index].getNodeId();
+            if (connections[(index + 1) % REPLICA_COUNT].suspectsNode(nodeId)
+                    && connections[(index + 2) % REPLICA_COUNT].suspectsNode(nodeId)) {
+                if (suspect != null) {
+                    return null;
+                }
+                suspect = connections[index];
+            }
+        }
+        return suspect;
+    }
+
     /**
      * Returns this zone's replica for a first attempt, because it answers a round trip sooner than a remote owner.
      * Otherwise returns the owner; or each replica in turn if it is unknown, unreachable or keeps denying its ownership.
@@ -161,7 +182,9 @@ public final class PartitionRoute {
         int bestIndex = Request.NONE;
         int bestRank = Integer.MAX_VALUE;
         for (int index = 0; index < REPLICA_COUNT; index++) {
-            int rank = (isLagging(readClass, index) ? 3 : 0) + (index == localIndex ? 0 : index == ownerIndex ? 1 : 2);
+            int rank = (connections[index].isSuspected() ? 6 : 0)
+                    + (isLagging(readClass, index) ? 3 : 0)
+                    + (index == localIndex ? 0 : index == ownerIndex ? 1 : 2);
             if (rank < bestRank && (excludedMask & 1 << index) == 0 && connections[index].isWritable()) {
                 bestIndex = index;
                 bestRank = rank;
@@ -175,7 +198,8 @@ public final class PartitionRoute {
         for (int index = 0; index < REPLICA_COUNT; index++) {
             if (isLagging(readClass, index)
                     && probeNanos[readClass * REPLICA_COUNT + index] <= nowNanos
-                    && connections[index].isWritable()) {
+                    && connections[index].isWritable()
+                    && !connections[index].isSuspected()) {
                 probeNanos[readClass * REPLICA_COUNT + index] = nowNanos + LAG_PROBE_INTERVAL_NANOS;
                 return index;
             }

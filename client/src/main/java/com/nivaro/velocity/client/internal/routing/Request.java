@@ -91,6 +91,10 @@ public final class Request<T> extends ClientFuture<T> {
     /** Bit i is set if {@code candidates[i]} has had an attempt since the last back-off. */
     int triedMask;
 
+    /** The follower that has had the last attempt of a write, or null if that went to the owner. */
+    @Nullable
+    Connection forwarder;
+
     int firstCandidateIndex = NONE;
     int retryCount;
 
@@ -162,6 +166,21 @@ public final class Request<T> extends ClientFuture<T> {
         candidates = newCandidates;
     }
 
+    /** Returns whether a node that is not suspected has an unanswered attempt. */
+    boolean expectsAnswer() {
+        for (int index = 0; pendingMask != 0 && index < candidates.length; index++) {
+            if (isPendingAt(index) && !candidates[index].isSuspected()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether {@code follower} responds and has an unanswered attempt, which it passes on to a new owner. */
+    boolean isForwardedBy(@Nullable Connection follower) {
+        return follower != null && follower.isResponsive() && findPendingIndex(follower) != NONE;
+    }
+
     boolean isPendingAt(int candidateIndex) {
         return (pendingMask & 1 << candidateIndex) != 0;
     }
@@ -218,7 +237,9 @@ public final class Request<T> extends ClientFuture<T> {
                                     : "the command may have taken effect, or may still; it is safe to repeat: ")
                             + cause.getMessage());
         }
-        if (type == FrameType.BIND && partition != UnroutedRequest.PARTITION_LOOKUP && (possiblyLogged || pendingMask != 0)) {
+        if (type == FrameType.BIND
+                && partition != UnroutedRequest.PARTITION_LOOKUP
+                && (possiblyLogged || pendingMask != 0)) {
             return getErrorAfterBinding(cause);
         }
         return switch (cause.getCode()) {

@@ -1,0 +1,121 @@
+package com.nivaro.velocity.engine.liveness;
+
+import com.nivaro.velocity.engine.context.Instants;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The heartbeats to one node. It is suspected while the oldest one without a reply is older than the timeout. A heartbeat
+ * is identified by its stamp, which is the sender's time without its own pauses.
+ */
+final class PeerHeartbeats {
+    /** After a suspicion, the next one waits this long. That bounds the elections until the timeout has adapted. */
+    private static final long HOLD_OFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** A node that returns from a longer failure catches up or runs cold code, so its first delays are not typical. */
+    private static final long MIN_FAILURE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private static final long SETTLING_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** Replies that are late for longer than this show the new normal. */
+    private static final long MAX_FAILURE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final int MAX_PENDING_COUNT = 64;
+
+    private final RoundTripHistory history;
+
+    /** A ring of the oldest stamps without a reply. */
+    private final long[] pendingStamps = new long[MAX_PENDING_COUNT];
+
+    private int firstSlot;
+    private int pendingCount;
+    private long lastStamp = Instants.NEVER;
+    private long repliedStamp = Instants.NEVER;
+    private boolean isSuspected;
+    private boolean hasLateReply;
+    private long suspicionStartNanos;
+    private long holdOffEndNanos = Instants.NEVER;
+    private long settlingEndNanos = Instants.NEVER;
+
+    PeerHeartbeats(long minMarginNanos) {
+        history = new RoundTripHistory(minMarginNanos);
+    }
+
+    boolean isSuspected() {
+        return isSuspected;
+    }
+
+    long getTimeoutNanos() {
+        return history.getTimeoutNanos();
+    }
+
+    void recordHeartbeat(long stamp) {
+        lastStamp = stamp;
+        if (pendingCount < MAX_PENDING_COUNT) {
+            pendingStamps[(firstSlot + pendingCount++) % MAX_PENDING_COUNT] = stamp;
+        }
+    }
+
+    /** A reply also settles the earlier heartbeats, which may have been lost. */
+    void receiveReply(long stamp, long activeNanos, long nowNanos) {
+        if (stamp <= repliedStamp || stamp > lastStamp) {
+            return;
+        }
+        repliedStamp = stamp;
+        while (pendingCount > 0 && pendingStamps[firstSlot] <= stamp) {
+            firstSlot = (firstSlot + 1) % MAX_PENDING_COUNT;
+            pendingCount--;
+        }
+        // The first late reply shows the length of a stall. The others would count the same fault in further intervals.
+        boolean isTypical = isSuspected
+                ? !hasLateReply || nowNanos - suspicionStartNanos > MAX_FAILURE_NANOS
+                : nowNanos >= settlingEndNanos;
+        hasLateReply = isSuspected;
+        if (isTypical) {
+            history.addSample(activeNanos - stamp, nowNanos);
+        }
+    }
+
+    /** Returns the time until the oldest heartbeat without a reply is overdue, or the largest long if there is none. */
+    long getRemainingNanos(long activeNanos) {
+        if (repliedStamp == lastStamp || history.getTimeoutNanos() == RoundTripHistory.NO_TIMEOUT) {
+            return Long.MAX_VALUE;
+        }
+        // If the ring has overflowed, it lacks the stamps that follow the replied one closely.
+        boolean hasOverflowed = pendingCount == 0 || (isSuspected && hasLateReply);
+        return (hasOverflowed ? repliedStamp : pendingStamps[firstSlot]) + history.getTimeoutNanos() - activeNanos;
+    }
+
+    /** Starts or ends the suspicion, and returns whether it did. */
+    boolean updateSuspicion(long activeNanos, long nowNanos) {
+        boolean isOverdue = getRemainingNanos(activeNanos) <= 0;
+        if (!isSuspected) {
+            return isOverdue && nowNanos >= holdOffEndNanos && trySuspect(nowNanos);
+        }
+        if (isOverdue || !hasLateReply) {
+            return false;
+        }
+        isSuspected = false;
+        holdOffEndNanos = nowNanos + HOLD_OFF_NANOS;
+        if (nowNanos - suspicionStartNanos >= MIN_FAILURE_NANOS) {
+            settlingEndNanos = nowNanos + SETTLING_NANOS;
+        }
+        return true;
+    }
+
+    /** Starts a suspicion that lasts until a timely reply. Returns false if the node is already suspected. */
+    boolean trySuspect(long nowNanos) {
+        if (isSuspected) {
+            return false;
+        }
+        isSuspected = true;
+        hasLateReply = false;
+        suspicionStartNanos = nowNanos;
+        return true;
+    }
+
+    /** Ignores the replies that are still under way from a process that has ended. */
+    void discardPendingHeartbeats() {
+        repliedStamp = lastStamp;
+        pendingCount = 0;
+    }
+}

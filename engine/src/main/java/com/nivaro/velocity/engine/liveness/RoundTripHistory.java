@@ -1,0 +1,80 @@
+package com.nivaro.velocity.engine.liveness;
+
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Derives a timeout from the round trips to one peer in the last 16 seconds that had any. Delays count only if three of
+ * those seconds had them, so a single fault does not slow the detection of the next. Measurements: {@code
+ * journal/design/failure-detection.md}.
+ */
+final class RoundTripHistory {
+    static final long NO_TIMEOUT = Long.MAX_VALUE;
+
+    private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int INTERVAL_COUNT = 16;
+    private static final int RECURRENCE_COUNT = 3;
+
+    /** The first intervals last this many minimum margins, so that a short margin also takes effect soon. */
+    private static final int FIRST_INTERVAL_MARGINS = 40;
+
+    /** Longer recurring delays mean a shortage of CPU. Those have a long tail, and an election does not end them. */
+    private static final long MAX_ORDINARY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private static final int EXCESS_DELAY_FACTOR = 4;
+
+    private final long minMarginNanos;
+    private final long[] minNanosByInterval = new long[INTERVAL_COUNT];
+    private final long[] maxNanosByInterval = new long[INTERVAL_COUNT];
+    private long closedCount;
+    private long intervalEndNanos;
+    private long minNanos = Long.MAX_VALUE;
+    private long maxNanos;
+    private long timeoutNanos = NO_TIMEOUT;
+
+    /** {@code minMarginNanos} is the least amount by which the timeout exceeds the shortest round trip. */
+    RoundTripHistory(long minMarginNanos) {
+        this.minMarginNanos = minMarginNanos;
+    }
+
+    /** Returns {@link #NO_TIMEOUT} until three intervals have ended. */
+    long getTimeoutNanos() {
+        return timeoutNanos;
+    }
+
+    void addSample(long roundTripNanos, long nowNanos) {
+        if (minNanos == Long.MAX_VALUE) {
+            intervalEndNanos = nowNanos
+                    + (closedCount < RECURRENCE_COUNT
+                            ? Math.min(FIRST_INTERVAL_MARGINS * minMarginNanos, INTERVAL_NANOS)
+                            : INTERVAL_NANOS);
+        }
+        minNanos = Math.min(minNanos, roundTripNanos);
+        maxNanos = Math.max(maxNanos, roundTripNanos);
+        if (nowNanos >= intervalEndNanos) {
+            closeInterval();
+        }
+    }
+
+    private void closeInterval() {
+        int slot = (int) (closedCount++ % INTERVAL_COUNT);
+        minNanosByInterval[slot] = minNanos;
+        maxNanosByInterval[slot] = maxNanos;
+        minNanos = Long.MAX_VALUE;
+        maxNanos = 0;
+        int count = (int) Math.min(closedCount, INTERVAL_COUNT);
+        if (count >= RECURRENCE_COUNT) {
+            long shortestNanos = copySorted(minNanosByInterval, count)[0];
+            long delayNanos = copySorted(maxNanosByInterval, count)[count - RECURRENCE_COUNT] - shortestNanos;
+            long marginNanos =
+                    delayNanos * 3 / 2 + EXCESS_DELAY_FACTOR * Math.max(0, delayNanos - MAX_ORDINARY_DELAY_NANOS);
+            timeoutNanos = shortestNanos + Math.max(minMarginNanos, marginNanos);
+        }
+    }
+
+    private static long[] copySorted(long[] values, int count) {
+        long[] copy = Arrays.copyOf(values, count);
+        Arrays.sort(copy);
+        return copy;
+    }
+}
