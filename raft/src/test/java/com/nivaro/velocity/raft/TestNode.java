@@ -38,6 +38,7 @@ public final class TestNode implements RaftHost, LogStorage {
     int syncDelayMillis;
     public IntPredicate isPeerReachable = _ -> true;
     IntPredicate hasPeerInput = _ -> false;
+    IntPredicate isPeerSuspected = _ -> false;
     long failbackOffsetNanos;
     public boolean isMarkedVerified;
     public boolean hasDamagedCheckpoint;
@@ -169,6 +170,11 @@ public final class TestNode implements RaftHost, LogStorage {
     @Override
     public boolean hasRecentInput(int nodeId) {
         return hasPeerInput.test(nodeId);
+    }
+
+    @Override
+    public boolean isSuspected(int nodeId) {
+        return isPeerSuspected.test(nodeId);
     }
 
     @Override

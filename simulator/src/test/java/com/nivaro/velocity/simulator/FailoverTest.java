@@ -25,7 +25,7 @@ class FailoverTest {
     /** One sync in twenty takes up to 8 ms, and an election waits for three syncs in turn. */
     private static final long MAX_EXCESS_NANOS = 16 * MILLISECOND;
 
-    private enum Fault {
+    enum Fault {
         REPORTED_EXIT(12),
         PAUSE(34),
         ISOLATION(34),

@@ -11,9 +11,10 @@ final class PeerHeartbeats {
     /** After a suspicion, the next one waits this long. That bounds the elections until the timeout has adapted. */
     private static final long HOLD_OFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** A node that returns from a longer failure catches up or runs cold code, so its first delays are not typical. */
-    private static final long MIN_FAILURE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    /** A shorter suspicion was a stall, which may be usual for the machine. */
+    private static final long MIN_FAILURE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
+    /** A node that returns from a failure catches up or runs cold code, so its first delays are not typical. */
     private static final long SETTLING_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /** Replies that are late for longer than this show the new normal. */
@@ -33,6 +34,7 @@ final class PeerHeartbeats {
     private boolean isSuspected;
     private boolean hasLateReply;
     private long suspicionStartNanos;
+    private long firstLateRoundTripNanos;
     private long holdOffEndNanos = Instants.NEVER;
     private long settlingEndNanos = Instants.NEVER;
 
@@ -69,9 +71,15 @@ final class PeerHeartbeats {
         boolean isTypical = isSuspected
                 ? !hasLateReply || nowNanos - suspicionStartNanos > MAX_FAILURE_NANOS
                 : nowNanos >= settlingEndNanos;
+        long roundTripNanos = activeNanos - stamp;
+        if (isSuspected && !hasLateReply) {
+            firstLateRoundTripNanos = roundTripNanos;
+        } else if (!isSuspected && isTypical) {
+            history.addStall(roundTripNanos, nowNanos);
+        }
         hasLateReply = isSuspected;
         if (isTypical) {
-            history.addSample(activeNanos - stamp, nowNanos);
+            history.addSample(roundTripNanos, nowNanos);
         }
     }
 
@@ -98,6 +106,8 @@ final class PeerHeartbeats {
         holdOffEndNanos = nowNanos + HOLD_OFF_NANOS;
         if (nowNanos - suspicionStartNanos >= MIN_FAILURE_NANOS) {
             settlingEndNanos = nowNanos + SETTLING_NANOS;
+        } else {
+            history.addStall(firstLateRoundTripNanos, nowNanos);
         }
         return true;
     }

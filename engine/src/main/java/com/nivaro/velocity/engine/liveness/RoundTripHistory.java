@@ -1,12 +1,13 @@
 package com.nivaro.velocity.engine.liveness;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Derives a timeout from the round trips to one peer in the last 16 seconds that had any. Delays count only if three of
- * those seconds had them, so a single fault does not slow the detection of the next. Measurements: {@code
- * journal/design/failure-detection.md}.
+ * those seconds had them, so a single fault does not slow the detection of the next. Rarer stalls count once there have been
+ * eight in 15 minutes. Measurements: {@code journal/design/failure-detection.md}.
  */
 final class RoundTripHistory {
     static final long NO_TIMEOUT = Long.MAX_VALUE;
@@ -23,6 +24,15 @@ final class RoundTripHistory {
 
     private static final int EXCESS_DELAY_FACTOR = 4;
 
+    private static final int STALL_COUNT = 8;
+    private static final long STALL_MEMORY_NANOS = TimeUnit.MINUTES.toNanos(15);
+    private static final int STALL_FACTOR = 2;
+
+    private record Stall(long endNanos, long roundTripNanos) {}
+
+    /** The last stalls, oldest first. */
+    private final ArrayDeque<Stall> stalls = new ArrayDeque<>();
+
     private final long minMarginNanos;
     private final long[] minNanosByInterval = new long[INTERVAL_COUNT];
     private final long[] maxNanosByInterval = new long[INTERVAL_COUNT];
@@ -30,7 +40,8 @@ final class RoundTripHistory {
     private long intervalEndNanos;
     private long minNanos = Long.MAX_VALUE;
     private long maxNanos;
-    private long timeoutNanos = NO_TIMEOUT;
+    private long recentTimeoutNanos = NO_TIMEOUT;
+    private long stallTimeoutNanos;
 
     /** {@code minMarginNanos} is the least amount by which the timeout exceeds the shortest round trip. */
     RoundTripHistory(long minMarginNanos) {
@@ -39,7 +50,7 @@ final class RoundTripHistory {
 
     /** Returns {@link #NO_TIMEOUT} until three intervals have ended. */
     long getTimeoutNanos() {
-        return timeoutNanos;
+        return Math.max(recentTimeoutNanos, stallTimeoutNanos);
     }
 
     void addSample(long roundTripNanos, long nowNanos) {
@@ -53,7 +64,28 @@ final class RoundTripHistory {
         maxNanos = Math.max(maxNanos, roundTripNanos);
         if (nowNanos >= intervalEndNanos) {
             closeInterval();
+            updateStallTimeout(nowNanos);
         }
+    }
+
+    /** Records a delay from which the peer has soon recovered. It is ignored if the last seconds alone allow for it. */
+    void addStall(long roundTripNanos, long nowNanos) {
+        if (roundTripNanos > recentTimeoutNanos
+                && (stalls.isEmpty() || nowNanos - stalls.getLast().endNanos() >= INTERVAL_NANOS)) {
+            if (stalls.size() == STALL_COUNT) {
+                stalls.removeFirst();
+            }
+            stalls.add(new Stall(nowNanos, roundTripNanos));
+            updateStallTimeout(nowNanos);
+        }
+    }
+
+    private void updateStallTimeout(long nowNanos) {
+        stalls.removeIf(stall -> nowNanos - stall.endNanos() > STALL_MEMORY_NANOS);
+        stallTimeoutNanos = stalls.size() < STALL_COUNT
+                ? 0
+                : STALL_FACTOR
+                        * stalls.stream().mapToLong(Stall::roundTripNanos).max().orElseThrow();
     }
 
     private void closeInterval() {
@@ -68,7 +100,7 @@ final class RoundTripHistory {
             long delayNanos = copySorted(maxNanosByInterval, count)[count - RECURRENCE_COUNT] - shortestNanos;
             long marginNanos =
                     delayNanos * 3 / 2 + EXCESS_DELAY_FACTOR * Math.max(0, delayNanos - MAX_ORDINARY_DELAY_NANOS);
-            timeoutNanos = shortestNanos + Math.max(minMarginNanos, marginNanos);
+            recentTimeoutNanos = shortestNanos + Math.max(minMarginNanos, marginNanos);
         }
     }
 

@@ -91,7 +91,7 @@ public final class ExitSocket {
             }
             // A signal handler interrupts the call.
             while (result == 0 && (int) NativeCalls.POLL.invokeExact(pollRequest, 1L, -1) < 0) {
-                Thread.yield();
+                Thread.onSpinWait();
             }
         } catch (Throwable ignored) {
             // Logging could load a class. The peer sees the connection end, and opens another.

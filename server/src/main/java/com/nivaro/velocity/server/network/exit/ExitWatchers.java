@@ -77,6 +77,8 @@ public final class ExitWatchers implements AutoCloseable {
                             .createFrame(new Hello(Hello.Role.EXIT_WATCH, 0), node.id())
                             .toByteArray());
             NodeHello.requireAcceptance(NodeSocket.readFrame(socket.getInputStream(), NodeHello.MAX_FRAME_BYTES));
+            LOGGER.info(
+                    "node {} watches the process of node {}", context.config().nodeId(), node.id());
             waitForEnd(channel);
             if (channel.isOpen()) {
                 exitListener.accept(node.id());
