@@ -1,11 +1,11 @@
 package com.nivaro.velocity.server.warmup;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.List;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -26,12 +26,14 @@ final class SyntheticTraffic implements AutoCloseable {
     private static final int BURST_TICK_INTERVAL = 100;
 
     private static final int BURST_REQUEST_COUNT = 1000;
-    private static final int MAX_IN_FLIGHT = 4000;
+
+    /** A tick with this many requests in flight sends none, so cold code does not take the CPUs from the JIT. */
+    private static final int MAX_IN_FLIGHT = 250;
 
     private final List<VelocityClient> clients;
     private final List<SyntheticRequests> streams;
     private final boolean hasRetention;
-    private final Semaphore permits = new Semaphore(MAX_IN_FLIGHT);
+    private final AtomicInteger inFlightCount = new AtomicInteger();
     private final LongAdder answerCount = new LongAdder();
     private final AtomicBoolean hasLoggedRefusal = new AtomicBoolean();
     private final Thread thread;
@@ -64,7 +66,7 @@ final class SyntheticTraffic implements AutoCloseable {
     }
 
     private void recordResult(@Nullable Throwable failure) {
-        permits.release();
+        inFlightCount.decrementAndGet();
         Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
         if (cause == null) {
             answerCount.increment();
@@ -85,7 +87,9 @@ final class SyntheticTraffic implements AutoCloseable {
         for (long tick = 1; !isClosed; tick++) {
             int count = tick % BURST_TICK_INTERVAL == 0 ? BURST_REQUEST_COUNT : random.nextInt(MAX_REQUESTS_PER_TICK);
             count = isThrottled ? Math.min(count, MAX_THROTTLED_REQUESTS_PER_TICK) : count;
-            for (int index = 0; index < count && permits.tryAcquire(); index++) {
+            count = inFlightCount.get() < MAX_IN_FLIGHT ? count : 0;
+            inFlightCount.addAndGet(count);
+            for (int index = 0; index < count; index++) {
                 streams.get(random.nextInt(streams.size()))
                         .sendRequest(clients.get(random.nextInt(clients.size())))
                         .whenComplete((_, failure) -> recordResult(failure));

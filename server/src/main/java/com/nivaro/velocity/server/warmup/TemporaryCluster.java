@@ -45,7 +45,7 @@ final class TemporaryCluster implements AutoCloseable {
     /** The node that can replace the first one. */
     static final int SPARE_NODE_ID = ClusterLayout.ZONE_COUNT + 1;
 
-    private static final int PARTITION_COUNT = 6;
+    private static final int PARTITION_COUNT = 4;
     private static final int MAX_SHARD_COUNT = 2;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration OPERATOR_TIMEOUT = Duration.ofSeconds(10);
