@@ -1,5 +1,6 @@
 package com.nivaro.velocity.engine.host;
 
+import java.time.Duration;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.PartitionOwner;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The clocks and links of a {@code Shard}: a node in production, the simulator in tests. */
 public interface ShardHost {
+    Duration DEFAULT_DIGEST_INTERVAL = Duration.ofSeconds(5);
+
     /** Lets the host submit the log writes and send the peer buffers in the middle of a poll, before entries are applied. */
     default void flushReplication() {}
 
@@ -110,6 +113,11 @@ public interface ShardHost {
     /** Returns the start of the lost interval if the cluster was restored from a backup, and otherwise 0. */
     default long getLostSinceMillis() {
         return 0;
+    }
+
+    /** Returns how often an owner has the replicas compare their states. */
+    default Duration getDigestInterval() {
+        return DEFAULT_DIGEST_INTERVAL;
     }
 
     /** By default, the levels of a cluster that this build has created. */

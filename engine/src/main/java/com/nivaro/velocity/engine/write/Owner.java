@@ -30,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  * write is latched, looked up, added to an entry, and answered when the entry is applied.
  */
 public final class Owner {
-    private static final long DIGEST_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
-
     /** After a restart of all nodes, the time since the last entry delays the expiry of a retention that is added later. */
     private static final long MAX_IDLE_MILLIS = TimeUnit.MINUTES.toMillis(10);
 
@@ -82,7 +80,7 @@ public final class Owner {
         schemaUpdater = new SchemaUpdater(context.schemas(), state, proposer);
         backfiller = new Backfiller(context, raft, state, storage, checkpointer);
         // A pending version can wait for log time to advance, which a change of owner must not postpone.
-        nextDigestNanos = state.getSchema().isPending() ? nowNanos : nowNanos + DIGEST_INTERVAL_NANOS;
+        nextDigestNanos = state.getSchema().isPending() ? nowNanos : nowNanos + host.getDigestInterval().toNanos();
         digestOffset = state.getOffset();
         fenceCount = state.getFenceCount();
         if (Timelines.getOffsetGap(state.getEpoch(), raft.getEpoch()) > 0) {
@@ -165,7 +163,7 @@ public final class Owner {
                         || state.getSchema().isPending())) {
             proposer.addInternalCommand(state::writeDigestCommand, nowNanos);
             digestListener.accept(proposer, nowNanos);
-            nextDigestNanos = nowNanos + DIGEST_INTERVAL_NANOS;
+            nextDigestNanos = nowNanos + host.getDigestInterval().toNanos();
             digestOffset = state.getOffset() + 1;
         }
         schemaUpdater.proposeVersions(pendingWeight > 0, nowNanos);

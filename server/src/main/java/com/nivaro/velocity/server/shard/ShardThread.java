@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.shard;
 
+import java.time.Duration;
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.engine.ShardGauges;
 import com.nivaro.velocity.engine.host.BackgroundWork;
@@ -390,6 +391,11 @@ public final class ShardThread implements ShardHost {
     @Override
     public long getLostSinceMillis() {
         return context.view().getState().serviceHistory().restoreOrigin().lostSinceMillis();
+    }
+
+    @Override
+    public Duration getDigestInterval() {
+        return context.config().environment().digestInterval();
     }
 
     @Override
