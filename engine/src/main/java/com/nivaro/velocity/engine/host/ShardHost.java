@@ -1,6 +1,5 @@
 package com.nivaro.velocity.engine.host;
 
-import java.time.Duration;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.PartitionOwner;
@@ -11,6 +10,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.upgrade.FeatureGate;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

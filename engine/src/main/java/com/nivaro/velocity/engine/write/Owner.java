@@ -80,7 +80,9 @@ public final class Owner {
         schemaUpdater = new SchemaUpdater(context.schemas(), state, proposer);
         backfiller = new Backfiller(context, raft, state, storage, checkpointer);
         // A pending version can wait for log time to advance, which a change of owner must not postpone.
-        nextDigestNanos = state.getSchema().isPending() ? nowNanos : nowNanos + host.getDigestInterval().toNanos();
+        nextDigestNanos = state.getSchema().isPending()
+                ? nowNanos
+                : nowNanos + host.getDigestInterval().toNanos();
         digestOffset = state.getOffset();
         fenceCount = state.getFenceCount();
         if (Timelines.getOffsetGap(state.getEpoch(), raft.getEpoch()) > 0) {

@@ -1,9 +1,9 @@
 package com.nivaro.velocity.server.config;
 
 import com.nivaro.velocity.engine.host.ShardHost;
-import java.time.Duration;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.storage.wal.WalOptions;
+import java.time.Duration;
 import java.time.InstantSource;
 
 /**
@@ -12,11 +12,20 @@ import java.time.InstantSource;
  * @param heapBytes from which the node derives how much of its log it keeps in memory
  */
 public record NodeEnvironment(
-        FeatureRange supportedLevels, InstantSource wallClock, long heapBytes, int logSegmentBytes, Duration digestInterval) {
+        FeatureRange supportedLevels,
+        InstantSource wallClock,
+        long heapBytes,
+        int logSegmentBytes,
+        Duration digestInterval) {
     public static final NodeEnvironment SYSTEM =
             new NodeEnvironment(FeatureRange.CURRENT_BUILD, InstantSource.system());
 
     public NodeEnvironment(FeatureRange supportedLevels, InstantSource wallClock) {
-        this(supportedLevels, wallClock, Runtime.getRuntime().maxMemory(), WalOptions.DEFAULT_SEGMENT_BYTES, ShardHost.DEFAULT_DIGEST_INTERVAL);
+        this(
+                supportedLevels,
+                wallClock,
+                Runtime.getRuntime().maxMemory(),
+                WalOptions.DEFAULT_SEGMENT_BYTES,
+                ShardHost.DEFAULT_DIGEST_INTERVAL);
     }
 }

@@ -1,6 +1,5 @@
 package com.nivaro.velocity.server.shard;
 
-import java.time.Duration;
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.engine.ShardGauges;
 import com.nivaro.velocity.engine.host.BackgroundWork;
@@ -43,6 +42,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

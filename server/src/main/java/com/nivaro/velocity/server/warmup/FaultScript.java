@@ -52,13 +52,13 @@ final class FaultScript {
         cluster.getNode(1).pauseShards(LONG_PAUSE);
         Thread.sleep(LONG_PAUSE);
         waitUntilRecovered("a pause");
+        replaceFirstNode();
+        waitUntilRecovered("a replacement");
         waitForCall(cluster.getOperatorClient().checkpointAsync());
         cluster.abortNode(2);
         Thread.sleep(DOWNTIME);
         cluster.startNode(2);
         waitUntilRecovered("a crash");
-        replaceFirstNode();
-        waitUntilRecovered("a replacement");
         waitForCall(cluster.getOperatorClient().checkpointAsync());
         cluster.stopNode(3);
         cluster.deleteReplicas(3);

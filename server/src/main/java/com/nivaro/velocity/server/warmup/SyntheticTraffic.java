@@ -1,6 +1,5 @@
 package com.nivaro.velocity.server.warmup;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.VelocityException;
@@ -9,6 +8,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;

@@ -51,8 +51,8 @@ final class TemporaryCluster implements AutoCloseable {
     private static final Duration OPERATOR_TIMEOUT = Duration.ofSeconds(10);
 
     /** So small that a replica which lags needs the owner's disk, and soon a checkpoint, and that states are compared between faults. */
-    private static final NodeEnvironment ENVIRONMENT =
-            new NodeEnvironment(FeatureRange.CURRENT_BUILD, InstantSource.system(), 16L << 20, 1 << 20, Duration.ofMillis(300));
+    private static final NodeEnvironment ENVIRONMENT = new NodeEnvironment(
+            FeatureRange.CURRENT_BUILD, InstantSource.system(), 16L << 20, 1 << 20, Duration.ofMillis(300));
 
     private final NodeConfig realConfig;
     private final @Nullable NodeTls tls;
