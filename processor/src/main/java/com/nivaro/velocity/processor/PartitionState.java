@@ -408,7 +408,7 @@ public final class PartitionState implements AutoCloseable {
 
     /** Makes {@link #sweep} complete a snapshot of the windows without waiting for inputs, which shortens the next start. */
     public void requestWindowSnapshot() {
-        components.windows().getSnapshots().requestPass(getLogTime());
+        components.windows().getSnapshots().requestPass();
     }
 
     /** Returns whether {@link #requestWindowSnapshot} needs further sweeps, and checkpoints between them. */

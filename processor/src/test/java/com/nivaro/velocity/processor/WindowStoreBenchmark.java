@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor;
 
+import java.lang.management.ThreadMXBean;
 import com.nivaro.velocity.processor.aggregate.EvaluationRules;
 import com.nivaro.velocity.processor.definition.DecisionTarget;
 import com.nivaro.velocity.processor.format.CommandType;
@@ -43,6 +44,7 @@ final class WindowStoreBenchmark {
     /** That of 2 million cards at 250,000 charges per second. */
     private static final double PEAK_CHARGE_INTERVAL_MILLIS = 8000;
 
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final List<String> COUNTRIES = List.of("US", "GB", "DE", "FR", "BR", "IN", "JP", "CA");
 
     private record Segment(List<byte[]> chunks, long expiryTime) implements Serializable {}
@@ -90,8 +92,9 @@ final class WindowStoreBenchmark {
                 output.writeObject(benchmark.checkpoint);
             }
         }
-        benchmark.measureStart();
-        benchmark.measureStart();
+        for (int round = 0; round < Integer.getInteger("starts", 3); round++) {
+            benchmark.measureStart();
+        }
         for (int round = 0; round < Integer.getInteger("rounds", 6); round++) {
             benchmark.measurePeak();
         }
@@ -109,6 +112,8 @@ final class WindowStoreBenchmark {
         takeCheckpoint();
         System.out.printf("%s B per card%n", NativeMemory.getAllocatedBytes() / cardCount);
         measureStart();
+        // The inputs of the running totals expire, so that only the snapshot remains.
+        measureEntry(new ByteWriter().writeLong(state.getLogTime() + DAY_MILLIS / 12));
         state.requestWindowSnapshot();
         while (state.isWindowSnapshotRunning()) {
             sweep();
@@ -255,6 +260,6 @@ final class WindowStoreBenchmark {
     }
 
     private static long getCpuNanos() {
-        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        return THREADS.getCurrentThreadCpuTime();
     }
 }

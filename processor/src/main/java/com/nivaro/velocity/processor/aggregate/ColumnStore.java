@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ColumnStore implements AutoCloseable {
     final InexactColumns inexactColumns;
+    final CompleteSnapshot completeSnapshot;
 
     private final List<Column> columns;
 
@@ -65,8 +66,10 @@ public final class ColumnStore implements AutoCloseable {
             WindowStore store,
             RecordStore records,
             List<ColumnTable> tables,
-            InexactColumns inexactColumns) {
+            InexactColumns inexactColumns,
+ CompleteSnapshot completeSnapshot) {
         this.inexactColumns = inexactColumns;
+        this.completeSnapshot = completeSnapshot;
         this.generation = generation;
         this.columns = columns;
         this.store = store;
@@ -83,6 +86,9 @@ public final class ColumnStore implements AutoCloseable {
         BitSet liveSlots = new BitSet();
         Arrays.stream(replayedSlots).forEach(liveSlots::set);
         store.retainColumns(liveSlots, getTables());
+        if (!tables.isEmpty()) {
+            store.attachRecords(records);
+        }
         for (int index = 0; index < tables.size(); index++) {
             RecordColumn state = tables.get(index).state;
             state.section().setResultIndex(state, 2 * slotByColumn[replayedCount + index]);
@@ -110,7 +116,7 @@ public final class ColumnStore implements AutoCloseable {
         // The keys with one prefix are in one partition only if they are local.
         RecordStore records =
                 new RecordStore(store, key.isLocal() ? key.fields().size() - 1 : 0);
-        store.attachRecords(records);
+        
         return new ColumnStore(
                 columns,
                 0,
@@ -120,7 +126,8 @@ public final class ColumnStore implements AutoCloseable {
                 SectionPlanner.addColumns(columns.subList(replayedCount, columns.size()), false, records).stream()
                         .map(state -> new ColumnTable(state, null))
                         .toList(),
-                new InexactColumns());
+                new InexactColumns(),
+ new CompleteSnapshot());
     }
 
     /**
@@ -159,7 +166,8 @@ public final class ColumnStore implements AutoCloseable {
                 store,
                 records,
                 nextTables,
-                inexactColumns);
+ inexactColumns,
+ completeSnapshot);
     }
 
     public List<Column> getColumns() {
@@ -298,7 +306,7 @@ public final class ColumnStore implements AutoCloseable {
         if (loadsResults) {
             resultTime = logTime;
         }
-        if (tables.length == 0 || key.isSuperseded) {
+        if (tables.length == 0 || completeSnapshot.isAhead) {
             return;
         }
         stager.stageEvent(event, time);
@@ -328,7 +336,7 @@ public final class ColumnStore implements AutoCloseable {
             BitSet selected,
             long logTime,
             LongPredicate hadActiveRulesAt) {
-        for (int column = replayedCount; column < columns.size() && !key.isSuperseded; column++) {
+        for (int column = replayedCount; column < columns.size() && !completeSnapshot.isAhead; column++) {
             if (selected.get(column) && event.isInColumn(column)) {
                 Coverage coverage = findCoverage(column);
                 stageOperand(column, time, event, coverage != null && hadActiveRulesAt.test(coverage.getAddedOffset()));
@@ -368,7 +376,7 @@ public final class ColumnStore implements AutoCloseable {
                 addReplayedValues(key, array, time, logTime, false);
             }
         }
-        for (int column = replayedCount; column < columns.size() && !key.isSuperseded; column++) {
+        for (int column = replayedCount; column < columns.size() && !completeSnapshot.isAhead; column++) {
             if (!skipped.get(column)
                     && !tables[column - replayedCount].isDropped()
                     && isCorrected(column, before, after)) {
@@ -390,7 +398,7 @@ public final class ColumnStore implements AutoCloseable {
         }
         store.beginAccess();
         tableKey.wrap(key.hash, snapshot.getArray(), key.keyOffset, key.keyLength);
-        if (!tables[tableIndex].isDropped() && !key.isSuperseded) {
+        if (!tables[tableIndex].isDropped() && !completeSnapshot.isAhead) {
             records.restoreEntries(tables[tableIndex].state, tableKey, snapshot, logTime);
         }
     }

@@ -26,6 +26,8 @@ final class KeySnapshot {
     private final boolean copiesRecords;
     private final RecordCursor recordCursor = new RecordCursor();
     private final List<AggregateTable> tables;
+    private long number = CompleteSnapshot.NO_NUMBER;
+    private long startTime = -1;
     private int tableIndex;
     private SnapshotCursor tableCursor;
 
@@ -44,6 +46,9 @@ final class KeySnapshot {
 
     /** Does one step of an unfinished pass, and returns for how many further steps it counts. */
     int writeStep(long logTime, WindowInputLog inputLog, ByteWriter buffer) {
+        if (startTime < 0) {
+            writeStart(logTime, inputLog, buffer);
+        }
         buffer.clear();
         if (recordCursor.isFinished()) {
             writeTableSlice(logTime, buffer);
@@ -59,11 +64,30 @@ final class KeySnapshot {
         return 0;
     }
 
-    private void writeRecordChunk(long logTime, WindowInputLog inputLog, ByteWriter chunk) {
-        int headerBytes = chunk.writeByte(WindowInputLog.RECORDS_CHUNK)
+    /** Makes this finished snapshot the one that a restart uses. */
+    void completeSnapshot() {
+        windows.getColumns().completeSnapshot.number = number;
+        windows.getColumns().completeSnapshot.startTime = startTime;
+    }
+
+    /** An abandoned snapshot can have had the same number. A restart then merely skips fewer inputs. */
+    private void writeStart(long logTime, WindowInputLog inputLog, ByteWriter chunk) {
+        startTime = logTime;
+        if (copiesRecords) {
+            number = windows.getColumns().completeSnapshot.number + 1;
+            inputLog.addChunk(beginChunk(WindowInputLog.SNAPSHOT_START_CHUNK, chunk).writeVarLong(number), logTime + 1);
+        }
+    }
+
+    private ByteWriter beginChunk(int type, ByteWriter chunk) {
+        chunk.clear();
+        return chunk.writeByte(type)
                 .writeVarLong(windows.getDefinition().streamId())
-                .writeVarLong(windows.getDefinition().index())
-                .getSize();
+                .writeVarLong(windows.getDefinition().index());
+    }
+
+    private void writeRecordChunk(long logTime, WindowInputLog inputLog, ByteWriter chunk) {
+        int headerBytes = beginChunk(WindowInputLog.RECORDS_CHUNK, chunk).getSize();
         new RecordSnapshots(records).writeRecords(recordCursor, logTime, RECORD_CHUNK_BYTES, chunk);
         if (chunk.getSize() > headerBytes) {
             inputLog.addChunk(chunk, logTime + 1);

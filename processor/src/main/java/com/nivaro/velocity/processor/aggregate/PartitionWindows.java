@@ -355,10 +355,7 @@ public final class PartitionWindows implements AutoCloseable {
     /** Applies the stored window input that ends at {@code end}, whose key has been decoded, and returns its expiry time. */
     public long replayInput(byte[] array, int end, WindowOperation key, long logTime) {
         inputLog.addReplayedBytes(end - key.keyOffset);
-        key.isSuperseded = snapshots.isBeforeCompletePass();
-        long expiryTime = addToWindows(array, end, key, logTime);
-        key.isSuperseded = false;
-        return expiryTime;
+        return addToWindows(array, end, key, logTime);
     }
 
     /** Restores a chunk of a checkpoint, or returns false if it is one of window inputs. */
@@ -366,7 +363,7 @@ public final class PartitionWindows implements AutoCloseable {
         ByteReader reader = new ByteReader(chunk);
         switch (reader.readByte()) {
             case WindowInputLog.RECENT_VALUES_CHUNK -> recentValues.restoreBlock(chunk, logTime);
-            case WindowInputLog.PASS_START_CHUNK -> snapshots.restorePassStart(reader);
+            case WindowInputLog.SNAPSHOT_START_CHUNK -> snapshots.restoreStart(readKeyName(reader), reader.readVarLong());
             case WindowInputLog.RECORDS_CHUNK -> restoreRecords(reader, logTime);
             default -> {
                 return false;
@@ -377,16 +374,20 @@ public final class PartitionWindows implements AutoCloseable {
 
     private void restoreRecords(ByteReader chunk, long logTime) {
         inputLog.addReplayedBytes(chunk.getRemaining());
+        ColumnStore columns = readKeyName(chunk);
+        if (!columns.completeSnapshot.isAhead) {
+            new RecordSnapshots(columns.getRecords()).restoreRecords(chunk, logTime);
+        }
+    }
+
+    private ColumnStore readKeyName(ByteReader chunk) {
         int streamId = chunk.readVarInt();
         int keyIndex = chunk.readVarInt();
         if (streamId >= layoutsByStream.size() || keyIndex >= getKeyNameCount(streamId)) {
             throw new MalformedDataException(
-                    "window records have unknown stream=%s or keyIndex=%s".formatted(streamId, keyIndex));
+                    "window chunk has unknown stream=%s or keyIndex=%s".formatted(streamId, keyIndex));
         }
-        if (!snapshots.isBeforeCompletePass()) {
-            new RecordSnapshots(getWindows(streamId, keyIndex).getColumns().getRecords())
-                    .restoreRecords(chunk, logTime);
-        }
+        return getWindows(streamId, keyIndex).getColumns();
     }
 
     private long addToWindows(byte[] array, int end, WindowOperation key, long logTime) {

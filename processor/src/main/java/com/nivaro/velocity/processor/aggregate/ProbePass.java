@@ -15,6 +15,7 @@ final class ProbePass {
     private static final int MAX_BATCH_BYTES = 32 * 1024;
     private static final int MAX_VALUE_COUNT = 8 * 1024;
     private static final int MAX_ENTRY_COST = 32 * 1024;
+    private static final int COST_PER_RECORD_PROBE = 192;
     private static final int MAX_RECORD_COUNT = 16 * 1024;
 
     private final PartitionWindows windows;
@@ -115,6 +116,7 @@ final class ProbePass {
         /** Returns whether the batch has room for another. */
         boolean addPendingProbes() {
             while (!pendingProbes.isEmpty()) {
+                remainingEntryCost = Math.max(1, remainingEntryCost - COST_PER_RECORD_PROBE);
                 if (!addProbe(pendingProbes.remove())) {
                     return false;
                 }

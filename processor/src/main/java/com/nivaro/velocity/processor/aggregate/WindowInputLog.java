@@ -21,8 +21,8 @@ public final class WindowInputLog implements AutoCloseable {
     /** Likewise for the {@code var} stream, the {@code var} key index, and records of {@code RecordSnapshots}. */
     static final int RECORDS_CHUNK = 5;
 
-    /** Likewise for the {@code var} number of a pass of {@link WindowSnapshots}. */
-    static final int PASS_START_CHUNK = 6;
+    /** Likewise for the {@code var} stream, the {@code var} key index and the {@code var} number of a {@link KeySnapshot}. */
+    static final int SNAPSHOT_START_CHUNK = 6;
 
     /** The first byte of a chunk of {@code PackedChunks}. */
     public static final int PACKED_CHUNK = 7;

@@ -11,8 +11,7 @@ public final class WindowOperation {
     /** The time to which that of a relative input is added. */
     public long baseTime;
 
-    /** Whether the input is that of a checkpoint in which a later snapshot has its effect on the records. */
-    boolean isSuperseded;
+    
 
     public int keyOffset;
     public int keyLength;

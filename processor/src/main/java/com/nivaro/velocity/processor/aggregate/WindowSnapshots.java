@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.aggregate;
 
+import java.util.stream.Stream;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
@@ -16,8 +17,8 @@ import java.util.function.BooleanSupplier;
  * <p>A restart or a change of the schema abandons a pass. Once the inputs have outgrown the tables for that reason, a pass is
  * overdue: it starts at once, and does not wait for new inputs.
  *
- * <p>From feature level 3, a pass copies the bytes of the records, and starts with a chunk that has its {@code var} number.
- * A restart gives the inputs before the last complete pass only to the replayed columns.
+ * <p>From feature level 3, a pass copies the bytes of the records, and marks where it reaches each key name. A restart gives
+ * the inputs before a key name's {@link CompleteSnapshot} only to the replayed columns.
  */
 public final class WindowSnapshots {
     private static final int INPUT_BYTES_PER_SNAPSHOT_BYTE = 2;
@@ -30,7 +31,7 @@ public final class WindowSnapshots {
     /** An overdue pass waits for a checkpoint at this size of the inputs in memory. */
     private static final long MAX_OVERDUE_INPUT_BYTES = 64L << 20;
 
-    private static final long NO_PASS = 0;
+    
 
     private final WindowInputLog inputLog;
     private final BooleanSupplier hasRecordFormats;
@@ -38,20 +39,17 @@ public final class WindowSnapshots {
     private final ByteWriter buffer = new ByteWriter();
     private List<KeyWindows> allWindows = List.of();
     private boolean hasTables;
-    private long passStartTime;
+    
     private long passStartBytes;
-    private long passNumber;
+    
     private boolean hasCheckedRetention;
     private boolean isOverdue;
 
     /** The pass continues when {@link WindowInputLog#getTotalBytes} exceeds this. */
     private long resumeAtBytes;
 
-    /** The start of the last complete pass. While it is 0, every input is kept. */
-    private long completePassStartTime;
-
-    private long completePassNumber = NO_PASS;
-    private boolean isBeforeCompletePass;
+    /** The number of key names whose snapshot {@linkplain CompleteSnapshot#isAhead is ahead}. */
+    private int aheadCount;
 
     WindowSnapshots(WindowInputLog inputLog, BooleanSupplier hasRecordFormats) {
         this.inputLog = inputLog;
@@ -59,78 +57,73 @@ public final class WindowSnapshots {
     }
 
     /** Replaces the running pass with one that does not wait for new inputs. */
-    public void requestPass(long logTime) {
+    public void requestPass() {
         pendingKeys.clear();
         hasCheckedRetention = true;
         isOverdue = hasTables;
-        if (hasTables) {
-            startPass(logTime);
-        }
+        startPass();
     }
 
     public boolean isRequestedPassRunning() {
         return isOverdue;
     }
 
-    /** Writes nothing unless a pass of feature level 3 is complete. */
+    /** Writes nothing unless a snapshot of feature level 3 is complete. */
     public void writeCheckpoint(ByteWriter section) {
-        if (completePassNumber != NO_PASS) {
-            section.writeVarLong(completePassNumber).writeVarLong(completePassStartTime);
+        if (streamSnapshots().anyMatch(snapshot -> snapshot.number != CompleteSnapshot.NO_NUMBER)) {
+            streamSnapshots().forEach(snapshot -> section.writeVarLong(snapshot.number).writeVarLong(snapshot.startTime));
         }
     }
 
     public void restoreCheckpoint(ByteReader section) {
-        completePassNumber = section.readCounter();
-        completePassStartTime = section.readCounter();
-        isBeforeCompletePass = true;
+        streamSnapshots().forEach(snapshot -> {
+            snapshot.number = section.readCounter();
+            snapshot.startTime = section.readCounter();
+            snapshot.isAhead = snapshot.number != CompleteSnapshot.NO_NUMBER;
+            aheadCount += snapshot.isAhead ? 1 : 0;
+        });
     }
 
-    /** Consumes the number of a pass whose first chunk a restart has reached. */
-    void restorePassStart(ByteReader chunk) {
-        if (chunk.readVarLong() == completePassNumber && isBeforeCompletePass) {
-            isBeforeCompletePass = false;
-            inputLog.setSupersededBytes(inputLog.getTotalBytes());
+    /** Records that a restart has reached the first chunk of a snapshot. */
+    void restoreStart(ColumnStore columns, long number) {
+        CompleteSnapshot snapshot = columns.completeSnapshot;
+        if (snapshot.isAhead && snapshot.number == number) {
+            snapshot.isAhead = false;
+            aheadCount--;
         }
-    }
-
-    /** Returns whether a later chunk of the checkpoint that is being restored overrides the records. */
-    boolean isBeforeCompletePass() {
-        return isBeforeCompletePass;
     }
 
     /** Must follow the last chunk of a restored checkpoint. */
     void requireRestored() {
-        if (isBeforeCompletePass) {
-            throw new MalformedDataException("the window files lack snapshot pass=%s".formatted(completePassNumber));
+        if (aheadCount > 0) {
+            throw new MalformedDataException("the window files lack the snapshots of %s key names".formatted(aheadCount));
         }
     }
 
     void followSchema(List<KeyWindows> currentWindows) {
+        for (KeyWindows windows : currentWindows) {
+            if (windows.getColumns().getTables().isEmpty()) {
+                windows.getColumns().completeSnapshot.number = CompleteSnapshot.NO_NUMBER;
+                windows.getColumns().completeSnapshot.startTime = 0;
+            }
+        }
         allWindows = currentWindows;
-        hasTables = allWindows.stream()
-                .anyMatch(windows -> !windows.getColumns().getTables().isEmpty());
+        hasTables = streamSnapshots().findAny().isPresent();
         pendingKeys.clear();
         hasCheckedRetention = false;
         isOverdue = false;
-        if (!hasTables || completePassNumber == NO_PASS) {
-            completePassNumber = NO_PASS;
-            completePassStartTime = 0;
-        }
     }
 
     /** Returns the {@code CheckpointCut#logTime} of a cut, and starts a pass unless one is running. */
     long beginCheckpoint(long logTime) {
         if (inputLog.takeRewind()) {
             pendingKeys.clear();
-            completePassStartTime = 0;
-        }
-        if (!hasTables) {
-            return logTime;
+            streamSnapshots().forEach(snapshot -> snapshot.startTime = 0);
         }
         if (pendingKeys.isEmpty()) {
-            startPass(logTime);
+            startPass();
         }
-        return completePassStartTime;
+        return streamSnapshots().mapToLong(snapshot -> snapshot.startTime).min().orElse(logTime);
     }
 
     /** Does a bounded part of the pass, and returns whether more is due. */
@@ -139,7 +132,7 @@ public final class WindowSnapshots {
             hasCheckedRetention = true;
             isOverdue = inputLog.getRetainedBytes() > OVERDUE_FACTOR * computeAllocatedBytes();
             if (isOverdue && pendingKeys.isEmpty()) {
-                startPass(logTime);
+                startPass();
             }
         }
         long endBytes = inputLog.getTotalBytes() + MAX_BYTES_PER_SLICE;
@@ -150,11 +143,10 @@ public final class WindowSnapshots {
             stepCount += pendingKeys.getFirst().writeStep(logTime, inputLog, buffer);
             resumeAtBytes += (1L + INPUT_BYTES_PER_SNAPSHOT_BYTE) * (inputLog.getTotalBytes() - previousBytes);
             if (pendingKeys.getFirst().isFinished()) {
-                pendingKeys.remove();
+                pendingKeys.remove().completeSnapshot();
             }
             if (pendingKeys.isEmpty()) {
-                completePassStartTime = passStartTime;
-                completePassNumber = passNumber;
+                
                 inputLog.setSupersededBytes(passStartBytes);
                 isOverdue = false;
             }
@@ -162,19 +154,19 @@ public final class WindowSnapshots {
         return isDue();
     }
 
-    private void startPass(long logTime) {
-        boolean copiesRecords = hasRecordFormats.getAsBoolean();
-        passStartTime = logTime;
+    private void startPass() {
         passStartBytes = inputLog.getTotalBytes();
         resumeAtBytes = passStartBytes;
-        passNumber = copiesRecords ? completePassNumber + 1 : NO_PASS;
-        if (copiesRecords) {
-            buffer.clear();
-            inputLog.addChunk(buffer.writeByte(WindowInputLog.PASS_START_CHUNK).writeVarLong(passNumber), logTime + 1);
-        }
-        allWindows.stream()
-                .filter(windows -> !windows.getColumns().getTables().isEmpty())
-                .forEach(windows -> pendingKeys.add(new KeySnapshot(windows, copiesRecords)));
+        streamKeysWithTables()
+                .forEach(windows -> pendingKeys.add(new KeySnapshot(windows, hasRecordFormats.getAsBoolean())));
+    }
+
+    private Stream<KeyWindows> streamKeysWithTables() {
+        return allWindows.stream().filter(windows -> !windows.getColumns().getTables().isEmpty());
+    }
+
+    private Stream<CompleteSnapshot> streamSnapshots() {
+        return streamKeysWithTables().map(windows -> windows.getColumns().completeSnapshot);
     }
 
     private long computeAllocatedBytes() {

@@ -40,6 +40,7 @@ public class DecisionApplier {
 
     private final int streamId;
     private final String streamName;
+    private final boolean hasNamedDecisionIds;
     private final PartitionComponents components;
     private final ApplyProgress progress;
     private final RecentRecords records;
@@ -61,6 +62,7 @@ public class DecisionApplier {
         this.components = components;
         streamId = stream.id();
         streamName = stream.name();
+        hasNamedDecisionIds = components.getSchema().hasNamedDecisionIds(streamId);
         progress = components.progress();
         records = components.records();
         updates = components.stateUpdates();
@@ -262,7 +264,7 @@ public class DecisionApplier {
                 loadOutcomeParameters(body),
                 eventValues,
                 state.getValues(),
-                components.getSchema().hasNamedDecisionIds(streamId),
+                hasNamedDecisionIds,
                 outcome);
     }
 

@@ -6,6 +6,9 @@ import java.util.Arrays;
 
 /** The entries of a column in the open {@link Rows} of its section. */
 final class RowCursor implements EntryCursor {
+    /** Finding the rows of each column takes as long as reading them. */
+    private static final int ENTRY_COST = 4;
+
     private final Rows rows;
     private final RecordColumn column;
     private int row;
@@ -13,6 +16,11 @@ final class RowCursor implements EntryCursor {
     RowCursor(Rows rows, RecordColumn column) {
         this.rows = rows;
         this.column = column;
+    }
+
+    @Override
+    public int getEntryCost() {
+        return ENTRY_COST;
     }
 
     @Override
