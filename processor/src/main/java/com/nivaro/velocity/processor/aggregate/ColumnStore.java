@@ -67,7 +67,7 @@ public final class ColumnStore implements AutoCloseable {
             RecordStore records,
             List<ColumnTable> tables,
             InexactColumns inexactColumns,
- CompleteSnapshot completeSnapshot) {
+            CompleteSnapshot completeSnapshot) {
         this.inexactColumns = inexactColumns;
         this.completeSnapshot = completeSnapshot;
         this.generation = generation;
@@ -116,7 +116,7 @@ public final class ColumnStore implements AutoCloseable {
         // The keys with one prefix are in one partition only if they are local.
         RecordStore records =
                 new RecordStore(store, key.isLocal() ? key.fields().size() - 1 : 0);
-        
+
         return new ColumnStore(
                 columns,
                 0,
@@ -127,7 +127,7 @@ public final class ColumnStore implements AutoCloseable {
                         .map(state -> new ColumnTable(state, null))
                         .toList(),
                 new InexactColumns(),
- new CompleteSnapshot());
+                new CompleteSnapshot());
     }
 
     /**
@@ -166,8 +166,8 @@ public final class ColumnStore implements AutoCloseable {
                 store,
                 records,
                 nextTables,
- inexactColumns,
- completeSnapshot);
+                inexactColumns,
+                completeSnapshot);
     }
 
     public List<Column> getColumns() {

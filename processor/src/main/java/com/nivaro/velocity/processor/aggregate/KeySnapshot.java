@@ -75,7 +75,8 @@ final class KeySnapshot {
         startTime = logTime;
         if (copiesRecords) {
             number = windows.getColumns().completeSnapshot.number + 1;
-            inputLog.addChunk(beginChunk(WindowInputLog.SNAPSHOT_START_CHUNK, chunk).writeVarLong(number), logTime + 1);
+            inputLog.addChunk(
+                    beginChunk(WindowInputLog.SNAPSHOT_START_CHUNK, chunk).writeVarLong(number), logTime + 1);
         }
     }
 

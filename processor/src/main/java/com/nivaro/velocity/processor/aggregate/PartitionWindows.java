@@ -363,7 +363,8 @@ public final class PartitionWindows implements AutoCloseable {
         ByteReader reader = new ByteReader(chunk);
         switch (reader.readByte()) {
             case WindowInputLog.RECENT_VALUES_CHUNK -> recentValues.restoreBlock(chunk, logTime);
-            case WindowInputLog.SNAPSHOT_START_CHUNK -> snapshots.restoreStart(readKeyName(reader), reader.readVarLong());
+            case WindowInputLog.SNAPSHOT_START_CHUNK ->
+                snapshots.restoreStart(readKeyName(reader), reader.readVarLong());
             case WindowInputLog.RECORDS_CHUNK -> restoreRecords(reader, logTime);
             default -> {
                 return false;

@@ -11,8 +11,6 @@ public final class WindowOperation {
     /** The time to which that of a relative input is added. */
     public long baseTime;
 
-    
-
     public int keyOffset;
     public int keyLength;
     public long hash;

@@ -1,12 +1,12 @@
 package com.nivaro.velocity.processor.aggregate;
 
-import java.util.stream.Stream;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * Bounds the inputs that a restart replays into the records and their tables, whose windows may be long or endless. A pass
@@ -18,10 +18,19 @@ import java.util.function.BooleanSupplier;
  * overdue: it starts at once, and does not wait for new inputs.
  *
  * <p>From feature level 3, a pass copies the bytes of the records, and marks where it reaches each key name. A restart gives
- * the inputs before a key name's {@link CompleteSnapshot} only to the replayed columns.
+ * the inputs before a key name's {@link CompleteSnapshot} only to the replayed columns. At a low rate of inputs, a pass
+ * also follows log time, so that a restart mostly loads records instead of replaying inputs.
  */
 public final class WindowSnapshots {
     private static final int INPUT_BYTES_PER_SNAPSHOT_BYTE = 2;
+    /** A pass keeps this rate, as long as it writes at most {@link #MAX_SNAPSHOT_BYTES_PER_INPUT_BYTE}. */
+    private static final int MIN_BYTES_PER_MILLISECOND = 256;
+
+    private static final int MAX_SNAPSHOT_BYTES_PER_INPUT_BYTE = 16;
+
+    /** A longer step of log time counts as this one, so that it causes no burst. */
+    private static final int MAX_TIME_STEP_MILLIS = 50;
+
     private static final int MAX_STEPS_PER_SLICE = 64;
     private static final int MAX_BYTES_PER_SLICE = 64 << 10;
 
@@ -31,22 +40,23 @@ public final class WindowSnapshots {
     /** An overdue pass waits for a checkpoint at this size of the inputs in memory. */
     private static final long MAX_OVERDUE_INPUT_BYTES = 64L << 20;
 
-    
-
     private final WindowInputLog inputLog;
     private final BooleanSupplier hasRecordFormats;
     private final ArrayDeque<KeySnapshot> pendingKeys = new ArrayDeque<>();
     private final ByteWriter buffer = new ByteWriter();
     private List<KeyWindows> allWindows = List.of();
     private boolean hasTables;
-    
+
     private long passStartBytes;
-    
+
     private boolean hasCheckedRetention;
     private boolean isOverdue;
 
-    /** The pass continues when {@link WindowInputLog#getTotalBytes} exceeds this. */
-    private long resumeAtBytes;
+    /** What the running pass has written, and may have written at its minimum rate. */
+    private long passBytes;
+
+    private long timedBytes;
+    private long sliceLogTime;
 
     /** The number of key names whose snapshot {@linkplain CompleteSnapshot#isAhead is ahead}. */
     private int aheadCount;
@@ -71,7 +81,8 @@ public final class WindowSnapshots {
     /** Writes nothing unless a snapshot of feature level 3 is complete. */
     public void writeCheckpoint(ByteWriter section) {
         if (streamSnapshots().anyMatch(snapshot -> snapshot.number != CompleteSnapshot.NO_NUMBER)) {
-            streamSnapshots().forEach(snapshot -> section.writeVarLong(snapshot.number).writeVarLong(snapshot.startTime));
+            streamSnapshots()
+                    .forEach(snapshot -> section.writeVarLong(snapshot.number).writeVarLong(snapshot.startTime));
         }
     }
 
@@ -96,7 +107,8 @@ public final class WindowSnapshots {
     /** Must follow the last chunk of a restored checkpoint. */
     void requireRestored() {
         if (aheadCount > 0) {
-            throw new MalformedDataException("the window files lack the snapshots of %s key names".formatted(aheadCount));
+            throw new MalformedDataException(
+                    "the window files lack the snapshots of %s key names".formatted(aheadCount));
         }
     }
 
@@ -135,18 +147,26 @@ public final class WindowSnapshots {
                 startPass();
             }
         }
+        if (logTime != sliceLogTime && !pendingKeys.isEmpty() && hasRecordFormats.getAsBoolean()) {
+            timedBytes = Math.min(
+                    timedBytes
+                            + MIN_BYTES_PER_MILLISECOND
+                                    * (long) Math.clamp(logTime - sliceLogTime, 0, MAX_TIME_STEP_MILLIS),
+                    MAX_SNAPSHOT_BYTES_PER_INPUT_BYTE * getPassInputBytes());
+        }
+        sliceLogTime = logTime;
         long endBytes = inputLog.getTotalBytes() + MAX_BYTES_PER_SLICE;
         for (int stepCount = 0;
                 stepCount < MAX_STEPS_PER_SLICE && inputLog.getTotalBytes() < endBytes && isDue();
                 stepCount++) {
             long previousBytes = inputLog.getTotalBytes();
             stepCount += pendingKeys.getFirst().writeStep(logTime, inputLog, buffer);
-            resumeAtBytes += (1L + INPUT_BYTES_PER_SNAPSHOT_BYTE) * (inputLog.getTotalBytes() - previousBytes);
+            passBytes += inputLog.getTotalBytes() - previousBytes;
             if (pendingKeys.getFirst().isFinished()) {
                 pendingKeys.remove().completeSnapshot();
             }
             if (pendingKeys.isEmpty()) {
-                
+
                 inputLog.setSupersededBytes(passStartBytes);
                 isOverdue = false;
             }
@@ -156,13 +176,15 @@ public final class WindowSnapshots {
 
     private void startPass() {
         passStartBytes = inputLog.getTotalBytes();
-        resumeAtBytes = passStartBytes;
+        passBytes = 0;
+        timedBytes = 0;
         streamKeysWithTables()
                 .forEach(windows -> pendingKeys.add(new KeySnapshot(windows, hasRecordFormats.getAsBoolean())));
     }
 
     private Stream<KeyWindows> streamKeysWithTables() {
-        return allWindows.stream().filter(windows -> !windows.getColumns().getTables().isEmpty());
+        return allWindows.stream()
+                .filter(windows -> !windows.getColumns().getTables().isEmpty());
     }
 
     private Stream<CompleteSnapshot> streamSnapshots() {
@@ -175,9 +197,14 @@ public final class WindowSnapshots {
                 .sum();
     }
 
+    private long getPassInputBytes() {
+        return inputLog.getTotalBytes() - passStartBytes - passBytes;
+    }
+
     private boolean isDue() {
         return !pendingKeys.isEmpty()
-                && (inputLog.getTotalBytes() > resumeAtBytes
+                && (getPassInputBytes() > INPUT_BYTES_PER_SNAPSHOT_BYTE * passBytes
+                        || timedBytes > passBytes
                         || (isOverdue && inputLog.getInputBytes() < MAX_OVERDUE_INPUT_BYTES));
     }
 }

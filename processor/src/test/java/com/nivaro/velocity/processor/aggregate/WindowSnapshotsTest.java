@@ -1,11 +1,15 @@
 package com.nivaro.velocity.processor.aggregate;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.processor.Answers;
+import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.Requests;
 import com.nivaro.velocity.processor.TestReplica;
 import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.state.CheckpointCut;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,5 +88,53 @@ class WindowSnapshotsTest {
                         .endsWith(2_000L);
             }
         }
+    }
+
+    @Test
+    void retainsLittleMoreThanTwoCopiesOfTheRecordsAtALowRate() {
+        try (TestReplica replica = new TestReplica(REQUESTS.schema(), 0, 1, 1)) {
+            long time = 1_000_000;
+            replica.activateThirdLevel(time);
+            for (int index = 0; index < 4 * KEY_COUNT; index++) {
+                time += 60_000;
+                appendEvent(replica, index, time);
+                if (index % 50 == 0) {
+                    replica.advanceCheckpoint();
+                }
+            }
+            // A record takes 16 bytes and an input 14. At half the rate of the inputs, a pass would retain 44 to 88 per
+            // key.
+            assertThat(replica.getWindowChunkBytes()).isLessThan(40L * KEY_COUNT);
+            replica.restartReplica(2);
+            for (int key = 0; key < KEY_COUNT; key++) {
+                byte[] query = REQUESTS.encodeAggregatesRead(0, "c" + key, false);
+                assertThat(Answers.readAggregates(replica.executeRead(FrameType.READ_AGGREGATES, query, time)))
+                        .endsWith(8L);
+            }
+        }
+    }
+
+    @Test
+    void refusesACheckpointWhoseFilesLackItsSnapshot() {
+        try (TestReplica replica = new TestReplica(REQUESTS.schema(), 0, 1, 1)) {
+            replica.activateThirdLevel(1_000_000);
+            appendEvent(replica, 0, 1_000_000);
+            replica.getState().requestWindowSnapshot();
+            replica.getState().sweep();
+            assertThat(replica.getState().isWindowSnapshotRunning()).isFalse();
+            CheckpointCut cut = replica.getState().beginCheckpoint();
+            try (var restored = new PartitionState(REQUESTS.schema(), 0, 1, 2, cut.encodeMetadata())) {
+                restored.replayWindowChunk(cut.windowChunks().getFirst());
+                assertThatThrownBy(() -> restored.prepareReads(1_000_000))
+                        .isInstanceOf(MalformedDataException.class)
+                        .hasMessageContaining("lack the snapshots");
+            }
+        }
+    }
+
+    private static void appendEvent(TestReplica replica, int index, long time) {
+        byte[] body = REQUESTS.encodeAppend("e" + index, "c" + index % KEY_COUNT, null, Map.of("amount", 2));
+        replica.executeWrite(FrameType.APPEND, body, time);
+        replica.getState().sweep();
     }
 }
