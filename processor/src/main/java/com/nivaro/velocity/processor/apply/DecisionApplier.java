@@ -41,7 +41,7 @@ public class DecisionApplier {
     private final int streamId;
     private final String streamName;
     private final boolean hasNamedDecisionIds;
-    
+
     private final ApplyProgress progress;
     private final RecentRecords records;
     private final KeyStateUpdates updates;
@@ -59,7 +59,7 @@ public class DecisionApplier {
 
     protected DecisionApplier(StreamDefinition stream, PartitionComponents components, EventApplier events) {
         this.events = events;
-        
+
         streamId = stream.id();
         streamName = stream.name();
         hasNamedDecisionIds = components.getSchema().hasNamedDecisionIds(streamId);
