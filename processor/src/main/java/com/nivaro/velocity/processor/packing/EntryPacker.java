@@ -3,6 +3,7 @@ package com.nivaro.velocity.processor.packing;
 import com.nivaro.velocity.processor.aggregate.WindowInputLog;
 import com.nivaro.velocity.processor.delta.DeltaRun;
 import com.nivaro.velocity.processor.format.CommandType;
+import com.nivaro.velocity.processor.state.KeyStateUpdates;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -33,6 +34,9 @@ public final class EntryPacker {
     private final ByteWriter firstRow = new ByteWriter();
     private byte[] array = {};
 
+    /** The command of the rows of the template {@link #APPENDS}. */
+    private CommandType appendType = CommandType.APPEND;
+
     /** The end of the part of {@link #array} that {@link #output} covers. */
     private int coveredEnd;
 
@@ -51,8 +55,13 @@ public final class EntryPacker {
             int commandStart = commands.getOffset();
             CommandType type = CommandType.read(commands);
             int bodyStart = commands.skipBytes(commands.readVarInt());
-            if (type == CommandType.APPEND) {
-                addRow(APPENDS, commandStart, bodyStart, commands.getOffset());
+            if (type == CommandType.APPEND || type == CommandType.GUARDED_APPEND) {
+                if (!isTemplateWritten[APPENDS]) {
+                    appendType = type;
+                }
+                if (type == appendType) {
+                    addRow(APPENDS, commandStart, bodyStart, commands.getOffset());
+                }
             } else if (type == CommandType.DELIVER_RUNS && bodyStart < commands.getOffset()) {
                 addDeltas(runs.wrap(array, bodyStart, commands.getOffset() - bodyStart));
             }
@@ -168,7 +177,8 @@ public final class EntryPacker {
         body.readVarInt();
         boolean isValid = tryAddText(template, start, body)
                 && tryAddText(template, body.getOffset(), body)
-                && tryAddNumber(template, body.getOffset(), body);
+                && tryAddNumber(template, body.getOffset(), body)
+                && (appendType == CommandType.APPEND || tryAddGuard(template, body));
         while (isValid && body.hasRemaining()) {
             start = body.getOffset();
             isValid = (body.readVarInt() & 1) == 0
@@ -176,6 +186,19 @@ public final class EntryPacker {
                     : tryAddText(template, start, body);
         }
         return isValid;
+    }
+
+    /** The decision, its parameters and the snapshot, whose offset is the same in the whole entry. */
+    private boolean tryAddGuard(RowTemplate template, ByteReader body) {
+        int start = body.getOffset();
+        body.readVarInt();
+        int parametersStart = body.skipBytes(body.readVarInt());
+        boolean hasParameters = parametersStart < body.getOffset();
+        KeyStateUpdates.skipSnapshot(body);
+        int valueStart = hasParameters
+                ? parametersStart
+                : Math.min(start + RowTemplate.MAX_CONSTANT_BYTES, body.getOffset() - 1);
+        return template.tryAddStep(array, start, valueStart, body.getOffset() - valueStart);
     }
 
     /** The stream, the layout and the first text of the key. The rest is taken for numbers, as it usually is. */

@@ -17,12 +17,13 @@ import com.nivaro.velocity.protocol.codec.VarWords;
 final class RowTemplate {
     static final int NO_TYPE = 0;
     static final int VAR_LENGTH = 0;
+    static final int MAX_CONSTANT_BYTES = 7;
 
     /** Values are copied in whole words, so each source array must have this many bytes after its content. */
     static final int PADDING_BYTES = Long.BYTES;
 
     private static final int MAX_STEP_COUNT = 64;
-    private static final int MAX_CONSTANT_BYTES = 7;
+
     private static final int CONSTANT_LENGTH_BITS = 3;
 
     /** Keeps the length of a body within 2 bytes. */

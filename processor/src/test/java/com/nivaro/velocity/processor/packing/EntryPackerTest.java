@@ -18,6 +18,8 @@ import java.util.UUID;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class EntryPackerTest {
     private static final int OFFSET = 1;
@@ -34,23 +36,25 @@ class EntryPackerTest {
             switch (random.nextInt(12)) {
                 case 0 -> CommandType.writeRefusal(ErrorCode.INVALID_INPUT, "x".repeat(random.nextInt(200)), entry);
                 case 1 -> writeDeliveries(random.nextInt(4), random.nextInt(50), unusualShare, random, entry);
-                default -> writeAppend(unusualShare, random, entry);
+                case 2, 3, 4 -> writeAppend(CommandType.GUARDED_APPEND, unusualShare, random, entry);
+                default -> writeAppend(CommandType.APPEND, unusualShare, random, entry);
             }
         }
 
         assertThat(packAndCompare(entry)).hasSizeLessThanOrEqualTo(entry.getSize());
     }
 
-    @Test
-    void omitsTheHeadersOfAppendsAndDeltas() {
+    @ParameterizedTest
+    @CsvSource({"APPEND, 11", "GUARDED_APPEND, 18"})
+    void omitsTheHeadersOfAppendsAndDeltas(CommandType type, int savedBytesPerEvent) {
         var random = new SplittableRandom(1);
         ByteWriter entry = beginEntry();
         writeDeliveries(10, 10, 0, random, entry);
         for (int count = 0; count < 100; count++) {
-            writeAppend(0, random, entry);
+            writeAppend(type, 0, random, entry);
         }
 
-        assertThat(entry.getSize() - packAndCompare(entry).length).isGreaterThan(100 * 11);
+        assertThat(entry.getSize() - packAndCompare(entry).length).isGreaterThan(100 * savedBytesPerEvent);
     }
 
     @Test
@@ -88,7 +92,7 @@ class EntryPackerTest {
         var random = new SplittableRandom(1);
         ByteWriter entry = beginEntry();
         for (int count = 0; count < 20; count++) {
-            writeAppend(0, random, entry);
+            writeAppend(CommandType.APPEND, 0, random, entry);
         }
         byte[] packed = packAndCompare(entry);
 
@@ -117,13 +121,20 @@ class EntryPackerTest {
         return new ByteWriter().writeByte(7).writeLong(1_700_000_000_000L);
     }
 
-    private static void writeAppend(double unusualShare, SplittableRandom random, ByteWriter entry) {
-        int prefixOffset = CommandType.APPEND.beginCommand(entry);
+    private static void writeAppend(CommandType type, double unusualShare, SplittableRandom random, ByteWriter entry) {
+        int prefixOffset = type.beginCommand(entry);
         entry.writeVarLong(random.nextDouble() < unusualShare ? 16 * random.nextInt(20) : 0);
         for (int index = 0; index < 2; index++) {
             writeText(new UUID(random.nextLong(), random.nextLong()).toString(), unusualShare, random, entry);
         }
         writeNumber(unusualShare, random, entry);
+        if (type == CommandType.GUARDED_APPEND) {
+            byte[] parameters = new byte[random.nextDouble() < unusualShare ? random.nextInt(3) : 0];
+            byte[] state = new byte[random.nextDouble() < unusualShare ? random.nextInt(3) : 0];
+            random.nextBytes(parameters);
+            entry.writeVarLong(0).writeSizedBytes(parameters);
+            entry.writeByte(1).writeVarLong(100_000_000).writeSizedBytes(state);
+        }
         writeText(createMerchant(random), unusualShare, random, entry.writeVarLong(3));
         for (int count = random.nextDouble() < unusualShare ? random.nextInt(80) : 1; count > 0; count--) {
             writeNumber(unusualShare, random, entry.writeVarLong(4));
