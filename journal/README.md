@@ -64,6 +64,8 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 | Storage | The log | [Write-ahead log](design/write-ahead-log.md) |
 | | Shorter log entries | [Packed entries](design/packed-entries.md) |
 | | The disk load when events begin to expire | [Expiry stall](design/expiry-stall.md) |
+| | Faster checkpoints | [Segment encoding](design/segment-encoding.md) |
+| | CPU time and bytes at 1,000,000/s, and one builder for all replicas | [Cost per event](design/cost-per-event.md) |
 | | Checkpoints | [Checkpoints](design/checkpoints.md) |
 | | The migration from 0.1.0, and native code in the jars | [Native libraries](design/native-libraries.md) |
 | | The store of records | [History store](design/history-store.md) |

@@ -7,3 +7,23 @@ At 1,000,000 authorizations/s with a retention of 5 minutes, an independent fsyn
 | 300 s and 327 s | The first window files and segments expire | Discards, at the rate at which files are written |
 | 345 s | The segment after that one starts a new dictionary, and the old one left memory | A refund of an older charge took up to 4.7 reads instead of 2 |
 | 350 s | A tenth of the index entries are dead | Every replica rewrote its largest run, and again with each further tenth |
+
+Free space was not the cause. After 350 s the nodes discarded 250 MiB/s, which took 35% of the device's time, and an fsync took up to 290 ms.
+
+## Changes
+
+| Change | Result at 1,000,000/s |
+|---|---|
+| New checkpoint files overwrite obsolete ones (`SpareFiles`) | Discards after the first expiry: 5 to 28 MB/s |
+| The expiring dictionary stays in memory while it fits | Reads stay at about 11,000/s when it is replaced |
+| A run is rewritten at one dead entry per two live ones | No rewrites at the first expiry. In an earlier trial, 0.3 to 0.4 µs and 6 B less |
+| Each partition keeps the random size of its first checkpoint for 8 checkpoints | Partitions no longer merge in the same seconds. Not measured alone |
+
+These are from one run with a window and a retention of 150 s, on a host with up to 25% steal time, and the earlier figures from one with 300 s. The runs did not alternate.
+The third change costs disk space and filter memory, so it applies only while all filters fit.
+
+## What remains
+
+That run still missed the limit. For about 20 s at a time, the disk's writes fell from 12,000/s to 1,500/s, and the median fsync was 20 to 50 ms.
+A C program that wrote 405 MB/s at a constant rate and deleted nothing had stalls of 35, 12 and 19 ms between its seconds 47 and 52, against 1 to 5 ms otherwise.
+So a disk that three replicas share breaks the limit at this rate without Velocity, probably when its host writes its cache back. Smoother pacing cannot beat a constant rate, and was not built.

@@ -10,3 +10,9 @@ the command's type and length, and the headers of the record key, of three texts
 | Masks of constant bits, with `Long.compress` | 14 B less the masks | Not built: times and amounts give rows of several lengths, and their masks would cost more than an entry of 80 rows saves |
 | A general compressor | Not measured | The rest is two random 128-bit values, a merchant, a time and an amount |
 | Packing in the log writer | The same bytes on disk | Not built: three nodes would pack instead of one, between a write and its sync |
+
+At 1,000,000/s the log fell to about 65 B. Packing takes 126 ns on the owner, and about 0.2 µs with the unpacking on three nodes.
+Entries below 384 bytes stay as they are, so low rates gain less.
+
+Two later uses of the same templates have their gain checked on synthetic rows, in `EntryPackerTest`: a chunk of a window file loses over 3 B per input,
+and a guarded append 7 B more than a plain one. A guarded append whose key has a state of another length than the entry's first one stays unpacked.
