@@ -85,3 +85,11 @@ They exclude the JIT compiler. No run that finished had a violation.
 
 The largest gap is the schema with 13 aggregates. In a profile of `guarded-appends` on a loaded machine, conditions took 8% of the shards, and windows about a quarter.
 Its log entries were not packed, which is fixed. `uneven-zones` was not timed.
+
+The other interfaces ran once each on a loaded machine, where three nodes of one shard and the sender shared 4 CPUs. All counts were right.
+
+| Interface | Events or reads/s | CPU µs each |
+|---|---:|---|
+| `import` of 3 million events: CSV, JSON Lines | 112,000, 119,000 | 7.9, 7.0 in the importer, with its start |
+| The Kafka connector, likewise | 90,000 | 11.4 in the connector |
+| HTTP: single appends, reads, batches of 500 | 25,500, 46,000, 224,000 | 110, 54, 15 on the nodes, of which the gateway has 48, 35, 4 |
