@@ -7,6 +7,7 @@ import com.nivaro.velocity.storage.file.PrivateFiles;
 import com.nivaro.velocity.storage.history.HistoryResources;
 import com.nivaro.velocity.storage.history.HistoryState;
 import com.nivaro.velocity.storage.history.HistoryStore;
+import com.nivaro.velocity.storage.history.segment.InlineGroups;
 import com.nivaro.velocity.storage.history.segment.SegmentAppender;
 import com.nivaro.velocity.storage.history.segment.SegmentState;
 import com.nivaro.velocity.storage.history.segment.TailStart;
@@ -126,7 +127,7 @@ final class RecordReceiver {
                 && message.series().equals(first.series())
                 && message.logTime() == first.logTime()
                 && recordCount < STEP_RECORD_COUNT) {
-            recordCount += message.appendRecords(appender);
+            recordCount += InlineGroups.appendRecords(message.records(), appender);
             allowsResumption = message.allowsResumption();
             receiveMessage();
         }

@@ -11,11 +11,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends a {@link SegmentTail} as {@link RecordMessage}s. */
 final class RecordSender implements SegmentTail.Visitor {
+    /** Compression takes four times the CPU time of the rest, so it is only for texts that a dictionary has shortened much. */
+    private static final int MAX_UNCOMPRESSED_GROWTH = 2;
+
     private final TransferStream stream;
     private final Pacer pacer;
     private final ByteWriter records = new ByteWriter();
     private @Nullable Segment segment;
     private boolean allowsResumption;
+    private long storedBytes;
 
     private RecordSender(TransferStream stream, Pacer pacer) {
         this.stream = stream;
@@ -24,7 +28,7 @@ final class RecordSender implements SegmentTail.Visitor {
 
     static void sendRecords(SegmentTail tail, TransferStream stream, Pacer pacer) throws IOException {
         var sender = new RecordSender(stream, pacer);
-        tail.visitRecords(sender, pacer);
+        tail.visitRecords(sender.records, sender, pacer);
         sender.sendBufferedRecords();
         RecordMessage.sendEnd(stream);
     }
@@ -37,12 +41,8 @@ final class RecordSender implements SegmentTail.Visitor {
     }
 
     @Override
-    public void visitRecord(boolean isFirstVersion, byte[] array, int keyLength, int valueLength) {
-        RecordMessage.writeRecord(isFirstVersion, array, keyLength, valueLength, records);
-    }
-
-    @Override
-    public void endRow() throws IOException {
+    public void endBlock(int blockBytes) throws IOException {
+        storedBytes += blockBytes;
         if (records.getSize() >= RecordMessage.TARGET_BYTES) {
             sendBufferedRecords();
         }
@@ -58,8 +58,9 @@ final class RecordSender implements SegmentTail.Visitor {
             pacer.acquireBytes(records.getSize());
             var content = new ByteReader(records.getArray(), 0, records.getSize());
             new RecordMessage(SegmentSeries.of(segment), segment.appendedTime(), allowsResumption, content)
-                    .sendMessage(stream);
+                    .sendMessage(stream, records.getSize() > MAX_UNCOMPRESSED_GROWTH * storedBytes);
             records.clear();
+            storedBytes = 0;
         }
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.state.CheckpointAncestry;
 import com.nivaro.velocity.processor.state.ReplicaFlag;
+import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Pacer;
@@ -153,6 +154,32 @@ class CheckpointTransferTest {
         target.reopenStore();
         target.assertStateAt(11);
         target.store.getVerifier().verifyChecksums();
+    }
+
+    @Test
+    void compressesRecordsWhoseTextsTheDictionaryHasShortened() throws Exception {
+        ancestry = (_, _) -> true;
+        target.writeCheckpointsThrough(8);
+        source.writeCheckpointsThrough(8);
+        long initialBytes = countHistoryBytes(source);
+        byte[] lastValue = createValueWithText(RECORD_COUNT - 1);
+        source.writeRecords(RecordExpiry.NONE, records -> {
+            for (int index = 0; index < RECORD_COUNT; index++) {
+                TestRecords.putRecord(records, StoreFixture.createKey(9, index), createValueWithText(index));
+            }
+        });
+
+        transferCheckpoint(0, NO_FAULT);
+
+        assertThat(receivedBytes).isLessThan(2 * (countHistoryBytes(source) - initialBytes));
+        assertThat(target.store.readRecords(List.of(StoreFixture.createKey(9, RECORD_COUNT - 1))))
+                .containsExactly(lastValue);
+    }
+
+    private static byte[] createValueWithText(int index) {
+        var value = new ByteWriter().writeBytes(TestRecords.createEventValue(9, (9L << 24) + index));
+        PackedText.write(value.writeVarLong(3), index % 7 + " is the number of a merchant category. ".repeat(4));
+        return value.toByteArray();
     }
 
     @Test

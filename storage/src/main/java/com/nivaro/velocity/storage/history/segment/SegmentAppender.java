@@ -73,10 +73,10 @@ public final class SegmentAppender implements Closeable {
     }
 
     /**
-     * Like {@link #addRecord}, for a record of a {@link SegmentTail}, whose value directly follows its key. A later version
+     * Like {@link #addRecord}, for a record of a {@link SegmentTail}, whose key and value start {@code array}. A later version
      * stays before the first versions that follow it, so that repeated copies do not move it further from its put.
      */
-    public void addCopiedRecord(boolean isFirstVersion, byte[] array, int keyOffset, int keyLength, int valueLength)
+    public void addCopiedRecord(boolean isFirstVersion, byte[] array, int keyLength, int valueLength)
             throws IOException {
         if (keyLength + valueLength > MAX_RECORD_BYTES) {
             throw new MalformedDataException(
@@ -86,7 +86,7 @@ public final class SegmentAppender implements Closeable {
             lastWriter.writeRows();
         }
         acceptsFirstVersions = isFirstVersion;
-        addRecord(array, keyOffset, keyLength, array, keyOffset + keyLength, valueLength);
+        addRecord(array, 0, keyLength, array, keyLength, valueLength);
     }
 
     /** Writes the remaining rows, syncs the files and their directory, and returns the state for the manifest. */

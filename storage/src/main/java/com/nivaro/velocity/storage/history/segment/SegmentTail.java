@@ -34,14 +34,11 @@ public final class SegmentTail implements Closeable {
     public interface Visitor {
         void beginSegment(Segment segment) throws IOException;
 
-        /** {@code array} starts with the key, directly followed by the value, and is valid only during the call. */
-        void visitRecord(boolean isFirstVersion, byte[] array, int keyLength, int valueLength);
-
-        /** Follows each record and its feed record, which must be appended together. */
-        void endRow() throws IOException;
+        /** Follows the groups of each block, which takes {@code storedBytes}. The visitor may then empty their buffer. */
+        void endBlock(int storedBytes) throws IOException;
 
         /**
-         * Reports that a {@link TailStart#advanceSeries} after any further row of the series describes the other store. Until
+         * Reports that a {@link TailStart#advanceSeries} after any further block of the series describes the other store. Until
          * then it may have got an old version of a key again, but not the newer one, which another tail need not repeat.
          */
         void allowResumption();
@@ -97,9 +94,10 @@ public final class SegmentTail implements Closeable {
                 .sum();
     }
 
-    public void visitRecords(Visitor visitor, Pacer pacer) throws IOException {
+    /** Writes the records to {@code groups} as {@link InlineGroups}. */
+    public void visitRecords(ByteWriter groups, Visitor visitor, Pacer pacer) throws IOException {
         for (Map.Entry<SegmentSeries, Range> entry : rangesBySeries.entrySet()) {
-            var scan = new SeriesScan(entry.getKey(), visitor);
+            var scan = new SeriesScan(entry.getKey(), new InlineGroups(groups), visitor);
             int firstPage = entry.getValue().firstPage;
             for (Segment segment : entry.getValue().segments) {
                 scan.visitSegment(segment, firstPage, pacer);
@@ -164,6 +162,7 @@ public final class SegmentTail implements Closeable {
 
     private final class SeriesScan {
         private final SegmentSeries series;
+        private final InlineGroups groups;
         private final Visitor visitor;
         private final RecordReader reader = new RecordReader(context, state);
         private final long position;
@@ -174,7 +173,8 @@ public final class SegmentTail implements Closeable {
         private final ByteWriter key = new ByteWriter();
         private boolean hasReachedNewEvents;
 
-        SeriesScan(SegmentSeries series, Visitor visitor) {
+        SeriesScan(SegmentSeries series, InlineGroups groups, Visitor visitor) {
+            this.groups = groups;
             this.series = series;
             this.visitor = visitor;
             position = start.getPosition(series);
@@ -187,6 +187,10 @@ public final class SegmentTail implements Closeable {
                     for (GroupDecoder group : GroupDecoder.openGroups(block.openContent(), texts)) {
                         visitGroup(group);
                     }
+                    if (hasReachedNewEvents) {
+                        visitor.allowResumption();
+                    }
+                    visitor.endBlock((block.endPage() - block.pageIndex()) * DirectFiles.BLOCK_BYTES);
                     return true;
                 });
             }
@@ -200,19 +204,18 @@ public final class SegmentTail implements Closeable {
                 if (series.hasEvents() && !hasReachedNewEvents && !selectOverlappingRow(group, row)) {
                     continue;
                 }
-                RecordVisitor recordVisitor = (_, array, keyLength, valueLength) -> {
-                    visitor.visitRecord(isNewEvent, array, keyLength, valueLength);
+                reader.visitRow(0, group, row, false, (_, array, keyLength, valueLength) -> {
+                    groups.addRecord(isNewEvent, array, keyLength, valueLength);
                     return true;
-                };
-                reader.visitRow(0, group, row, false, recordVisitor);
+                });
                 if (group.hasFeedRecord(row)) {
-                    reader.visitRow(0, group, row, true, recordVisitor);
+                    reader.visitRow(0, group, row, true, (_, array, keyLength, valueLength) -> {
+                        groups.addFeedRecord(array, keyLength, valueLength);
+                        return true;
+                    });
                 }
-                if (hasReachedNewEvents) {
-                    visitor.allowResumption();
-                }
-                visitor.endRow();
             }
+            groups.endGroup();
         }
 
         /** A repeated later version would hide a new event that reuses its id, so that event is repeated too. */
