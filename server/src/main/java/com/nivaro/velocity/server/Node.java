@@ -181,6 +181,11 @@ public final class Node implements AutoCloseable {
         shards.forEach(shard -> shard.executeTask(() -> LockSupport.parkNanos(duration.toNanos())));
     }
 
+    /** Makes every shard suspect {@code nodeId} until that replies again, as when its process has ended. */
+    public void reportExit(int nodeId) {
+        shards.forEach(shard -> shard.reportExit(nodeId));
+    }
+
     private void openResources(StartHook hook) throws IOException {
         long startNanos = MonotonicClock.nanoTime();
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
@@ -283,7 +288,7 @@ public final class Node implements AutoCloseable {
         shards.forEach(ShardThread::startThread);
         startPeerMonitor(context.peerMonitor());
         ExitWatchers exitWatchers =
-                register(new ExitWatchers(context, nodeId -> shards.forEach(shard -> shard.reportExit(nodeId))));
+                register(new ExitWatchers(context, this::reportExit));
         repeatTask(scheduler, exitWatchers::watchPeers, SLOW_TASK_INTERVAL);
         register(new MetadataDiscovery(context, metadata::offerState)).startPolling();
         monitor.addCounterSource(register(new BackgroundScrub(config, checkpoints.partitions(), rates))::addCounters);

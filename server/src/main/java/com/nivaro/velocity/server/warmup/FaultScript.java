@@ -52,6 +52,9 @@ final class FaultScript {
         cluster.getNode(1).pauseShards(LONG_PAUSE);
         Thread.sleep(LONG_PAUSE);
         waitUntilRecovered("a pause");
+        cluster.pauseAndSuspectNode(2, SHORT_PAUSE);
+        Thread.sleep(SHORT_PAUSE);
+        waitUntilRecovered("a suspicion");
         replaceFirstNode();
         waitUntilRecovered("a replacement");
         waitForCall(cluster.getOperatorClient().checkpointAsync());
@@ -72,7 +75,12 @@ final class FaultScript {
         CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
         for (int round = 0; ; round++) {
             long startMillis = compiler.getTotalCompilationTime();
-            cluster.getNode(2 + round % 3).pauseShards(round % 2 == 0 ? LONG_PAUSE : SHORT_PAUSE);
+            int nodeId = 2 + round % 3;
+            if (round % 2 == 0) {
+                cluster.pauseAndSuspectNode(nodeId, SHORT_PAUSE);
+            } else {
+                cluster.getNode(nodeId).pauseShards(LONG_PAUSE);
+            }
             cluster.getOperatorClient().getStatusAsync();
             Thread.sleep(COMPILATION_SAMPLE_TIME);
             long busyMillis = compiler.getTotalCompilationTime() - startMillis;

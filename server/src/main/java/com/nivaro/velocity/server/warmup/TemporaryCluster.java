@@ -128,6 +128,12 @@ final class TemporaryCluster implements AutoCloseable {
         return Objects.requireNonNull(runningNodes.get(nodeId));
     }
 
+    /** The other nodes are told at once, because cold code and earlier pauses have raised their timeouts. */
+    void pauseAndSuspectNode(int nodeId, Duration duration) {
+        getNode(nodeId).pauseShards(duration);
+        runningNodes.values().forEach(node -> node.reportExit(nodeId));
+    }
+
     boolean isServing() {
         return runningNodes.values().stream().allMatch(Node::isServing);
     }
