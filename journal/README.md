@@ -50,6 +50,7 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 | | Defining a log command | [Command handlers](design/command-handlers.md) |
 | | The definition of log commands | [Command handlers](design/command-handlers.md) |
 | | Cold nodes | [Warm-up](design/warm-up.md) |
+| | Reaching the memory budget | [Memory budget](design/memory-budget.md) |
 | State | The window store | [Windows](design/windows.md) |
 | | Aggregate functions and long windows | [Aggregates](design/aggregates.md) |
 | | One record per key | [Window records](design/window-records.md) |

@@ -19,7 +19,7 @@ their many layers together with profile counters that all threads share. Their s
 
 The CPU time of a warm node did not change beyond noise. The cost is one dependency and an `--add-exports` option. A varint decoder with local
 variables was not measured by itself. Generational Shenandoah, tried because its heap can use huge pages here, took 9.8 cores instead of 7.3, with
-a p99 of 33 ms instead of 12. Not built: synthetic traffic at start, and an ahead-of-time cache, which needs a training run for each JDK build.
+a p99 of 33 ms instead of 12.
 
 ## Clients and a replica that catches up
 
@@ -75,3 +75,40 @@ A ramp to 750,000/s within 8 s on a new cluster, the two commits alternately, on
 | `c86e4a8` | 0; 0; 5,243 | 7.0, 7.3, 10.5 | 60, 47, 40 | 12.1, 12.2, 13.2 |
 
 One ramp to 1,000,000/s with five shards, after the first changes, still failed 4 million requests, and its seconds then had a p99.9 of 30 to 208 ms.
+
+## A warm-up at start
+
+**Problem.** A node that returned or joined ran the owner's code, and that of elections and copies, for the first time under real traffic. In one test, new nodes joined with 60% of the authorizations late,
+and the same nodes with 0.5% once they were warm.
+
+| Design | Result |
+|---|---|
+| The JDK's ahead-of-time cache with profiles, trained on the traffic and faults below | It works with ZGC, and has 49 MB. It holds no compiled code, so a method is still compiled only once it runs. At 250,000/s, the second in which ownership returned had 3.7% and 1.3% late, in two returns. It also needs a training run for each JDK build and class path |
+| Engines with simulated hosts, as in the simulator | Rejected on paper: other classes behind the same interfaces spoil the type profiles, and the sockets and the log stay cold |
+| A warm-up beside the running node | Rejected on paper: it takes CPUs and memory from a node that votes, and shares the pinned CPUs |
+| Three real nodes inside the process, before recovery | **Chosen** |
+
+The cache was made with `-XX:AOTCacheOutput` on a node that ran the warm-up, and used with `-XX:AOTCache` and `-Dvelocity.warmUpSeconds=0`. It needs no code.
+
+### What the first versions missed
+
+| Finding | Change |
+|---|---|
+| The optimizing compiler needed over 43 CPU seconds, and has two threads on 7 CPUs. No warm-up ended within its first limit of 15 s | Five threads, and a limit of 30 s |
+| It compiled the apply path again inside each of its callers, in units of up to a second. One rare branch discards such a unit | `dontinline` for methods that run once per iteration, message or event: 32 CPU seconds. `ClusterBenchmark` took 2,567 and 3,667 ns with it, beside 2,674 and 3,816 ns without, on busy CPUs |
+| No replica ever needed the owner's disk or a checkpoint | The temporary nodes keep 16 MiB of heap for their logs, and 2 MiB on disk |
+| A slow machine then copied checkpoints for ever, because the log had moved on each time | The traffic yields while a step takes over 1 s |
+| No owner lasted the 5 s until a comparison of states. A cold one blocked a shard on all three replicas for 16 to 19 ms | Comparisons every 300 ms |
+| Cold code and repeated pauses raise the failure timeout, so only the election timeout deposed an owner | The peers are told to suspect the paused node |
+
+In the 3 minutes after a warm-up, with four pauses and four disk stalls, the shards of two nodes had about 55 and 65 deoptimizations. A third, whose warm-up had failed halfway, had about 115.
+
+### Who gets one
+
+It costs about 20 s and 70 CPU seconds, so it is off where a peak is impossible: below 4 CPUs or 1 GiB of heap, without the optimizing compiler, and in local clusters that share their CPUs, which include those of the tests.
+A node also skips it while a peer is down, because a partition may be waiting. After a restart of all nodes, the first two therefore stay cold until their next start.
+The limit is a system property and no setting, because release 0.3.0 refuses an unknown setting, and one benchmark starts both.
+
+### Not done
+
+The HTTP routes and an application's own client are not warmed up. Neither is the expiry of whole files under a retention.

@@ -287,8 +287,7 @@ public final class Node implements AutoCloseable {
                 view, context.peerMonitor(), shards, metadata, transfers::serveTransfer, backups::acceptDownload));
         shards.forEach(ShardThread::startThread);
         startPeerMonitor(context.peerMonitor());
-        ExitWatchers exitWatchers =
-                register(new ExitWatchers(context, this::reportExit));
+        ExitWatchers exitWatchers = register(new ExitWatchers(context, this::reportExit));
         repeatTask(scheduler, exitWatchers::watchPeers, SLOW_TASK_INTERVAL);
         register(new MetadataDiscovery(context, metadata::offerState)).startPolling();
         monitor.addCounterSource(register(new BackgroundScrub(config, checkpoints.partitions(), rates))::addCounters);
