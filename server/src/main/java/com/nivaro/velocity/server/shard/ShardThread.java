@@ -367,7 +367,7 @@ public final class ShardThread implements ShardHost {
     @Override
     public void onOwnerChanged(PartitionOwner owner) {
         if (owner.nodeId() == context.config().nodeId()) {
-            LOGGER.info("node {} owns partition {} in epoch {}", owner.nodeId(), owner.partition(), owner.epoch());
+            executeTask(() -> LOGGER.info("node {} owns partition {} in epoch {}", owner.nodeId(), owner.partition(), owner.epoch()));
             observer.addWonElection();
         }
         clients.announceOwner(owner);
@@ -380,12 +380,13 @@ public final class ShardThread implements ShardHost {
 
     @Override
     public void onPeerSuspected(int nodeId, long timeoutNanos) {
-        LOGGER.info(
+        // The first messages of the election leave before the record is formatted and written.
+        executeTask(() -> LOGGER.info(
                 "node {} suspects node {} on shard {}, after {} ms without a reply",
                 context.config().nodeId(),
                 nodeId,
                 shardIndex,
-                TimeUnit.NANOSECONDS.toMillis(timeoutNanos));
+                TimeUnit.NANOSECONDS.toMillis(timeoutNanos)));
     }
 
     @Override
