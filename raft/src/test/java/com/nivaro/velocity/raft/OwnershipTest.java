@@ -272,6 +272,17 @@ class OwnershipTest {
         assertThat(group.waitUntil(() -> group.getReplica(1).canPropose())).isBetween(3_900, 4_100);
     }
 
+    @Test
+    void keepsOwnershipFromAFollowerThatSuspectsTheNodeWhichTheOwnerCannotReach() {
+        TestGroup group = TestGroup.startGroup();
+        group.isolateNode(3);
+        group.getNode(1).isPeerReachable = peerId -> peerId != 3;
+        group.getNode(2).isPeerSuspected = peerId -> peerId == 3;
+        group.runForMillis(1_000);
+
+        assertThat(group.waitForOwner().id).isEqualTo(1);
+    }
+
     private static TestGroup startGroupWithReachability() {
         TestGroup group = TestGroup.startGroup();
         group.nodes.forEach(node -> node.isPeerReachable = peerId -> !group.isLinkCut.test(peerId, node.id));

@@ -1,13 +1,12 @@
 package com.nivaro.velocity.engine.liveness;
 
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Derives a timeout from the round trips to one peer in the last 16 seconds that had any. Delays count only if three of
- * those seconds had them, so a single fault does not slow the detection of the next. Rarer stalls count once there have been
- * eight in 15 minutes. Measurements: {@code journal/design/failure-detection.md}.
+ * those seconds had them, so a single fault does not slow the detection of the next. A {@link StallHistory} can raise it
+ * further. Measurements: {@code journal/design/failure-detection.md}.
  */
 final class RoundTripHistory {
     static final long NO_TIMEOUT = Long.MAX_VALUE;
@@ -24,15 +23,7 @@ final class RoundTripHistory {
 
     private static final int EXCESS_DELAY_FACTOR = 4;
 
-    private static final int STALL_COUNT = 8;
-    private static final long STALL_MEMORY_NANOS = TimeUnit.MINUTES.toNanos(15);
-    private static final int STALL_FACTOR = 2;
-
-    private record Stall(long endNanos, long roundTripNanos) {}
-
-    /** The last stalls, oldest first. */
-    private final ArrayDeque<Stall> stalls = new ArrayDeque<>();
-
+    private final StallHistory stalls = new StallHistory();
     private final long minMarginNanos;
     private final long[] minNanosByInterval = new long[INTERVAL_COUNT];
     private final long[] maxNanosByInterval = new long[INTERVAL_COUNT];
@@ -41,7 +32,9 @@ final class RoundTripHistory {
     private long minNanos = Long.MAX_VALUE;
     private long maxNanos;
     private long recentTimeoutNanos = NO_TIMEOUT;
-    private long stallTimeoutNanos;
+
+    /** A longer round trip is a stall. Ordinary delays stay below it, also if they overlap. */
+    private long minStallNanos = NO_TIMEOUT;
 
     /** {@code minMarginNanos} is the least amount by which the timeout exceeds the shortest round trip. */
     RoundTripHistory(long minMarginNanos) {
@@ -50,7 +43,7 @@ final class RoundTripHistory {
 
     /** Returns {@link #NO_TIMEOUT} until three intervals have ended. */
     long getTimeoutNanos() {
-        return Math.max(recentTimeoutNanos, stallTimeoutNanos);
+        return Math.max(recentTimeoutNanos, stalls.getTimeoutNanos());
     }
 
     void addSample(long roundTripNanos, long nowNanos) {
@@ -64,28 +57,15 @@ final class RoundTripHistory {
         maxNanos = Math.max(maxNanos, roundTripNanos);
         if (nowNanos >= intervalEndNanos) {
             closeInterval();
-            updateStallTimeout(nowNanos);
+            stalls.expireStalls(nowNanos);
         }
     }
 
-    /** Records a delay from which the peer has soon recovered. It is ignored if the last seconds alone allow for it. */
+    /** Records a round trip that was not part of a failure, if it was long. */
     void addStall(long roundTripNanos, long nowNanos) {
-        if (roundTripNanos > recentTimeoutNanos
-                && (stalls.isEmpty() || nowNanos - stalls.getLast().endNanos() >= INTERVAL_NANOS)) {
-            if (stalls.size() == STALL_COUNT) {
-                stalls.removeFirst();
-            }
-            stalls.add(new Stall(nowNanos, roundTripNanos));
-            updateStallTimeout(nowNanos);
+        if (roundTripNanos > minStallNanos) {
+            stalls.addStall(roundTripNanos, nowNanos);
         }
-    }
-
-    private void updateStallTimeout(long nowNanos) {
-        stalls.removeIf(stall -> nowNanos - stall.endNanos() > STALL_MEMORY_NANOS);
-        stallTimeoutNanos = stalls.size() < STALL_COUNT
-                ? 0
-                : STALL_FACTOR
-                        * stalls.stream().mapToLong(Stall::roundTripNanos).max().orElseThrow();
     }
 
     private void closeInterval() {
@@ -101,6 +81,8 @@ final class RoundTripHistory {
             long marginNanos =
                     delayNanos * 3 / 2 + EXCESS_DELAY_FACTOR * Math.max(0, delayNanos - MAX_ORDINARY_DELAY_NANOS);
             recentTimeoutNanos = shortestNanos + Math.max(minMarginNanos, marginNanos);
+            minStallNanos = Math.min(
+                    recentTimeoutNanos, shortestNanos + Math.max(minMarginNanos, 2 * MAX_ORDINARY_DELAY_NANOS));
         }
     }
 

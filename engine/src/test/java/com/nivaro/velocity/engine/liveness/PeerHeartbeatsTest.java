@@ -72,6 +72,20 @@ class PeerHeartbeatsTest {
         assertThat(heartbeats.getTimeoutNanos()).isEqualTo(25 * MILLISECOND);
     }
 
+    @Test
+    void forgetsADenseSeriesOfStallsSoon() {
+        runForMillis(5_000, 2);
+        for (int count = 0; count < 100; count++) {
+            pauseForMillis(60);
+            runForMillis(1_000, 2);
+        }
+        runForMillis(16_000, 2);
+        pauseForMillis(60);
+        runForMillis(2_000, 2);
+
+        assertThat(heartbeats.getTimeoutNanos()).isEqualTo(25 * MILLISECOND);
+    }
+
     private void pauseForMillis(int millis) {
         runForMillis(millis, Integer.MAX_VALUE);
     }

@@ -143,6 +143,10 @@ public final class OwnershipPenalty {
         boolean mayStall = context.activeNanos < stallHoldEndNanos
                 || (!isPreferred && context.activeNanos < stallRetentionEndNanos);
         int candidateValue = currentValue | (mayStall ? STALLING : 0);
+        // After a cut in one direction, the owner can find the third node unreachable long before a follower does.
+        for (int voterId : context.getConfiguration().getVoterIds()) {
+            candidateValue |= context.host.isSuspected(voterId) ? UNREACHABLE_PEER : 0;
+        }
         if (candidateValue >= reportedValue || context.activeNanos >= reportExpiryNanos) {
             reportedValue = candidateValue;
             reportExpiryNanos = context.activeNanos + REPORT_RETENTION_NANOS;

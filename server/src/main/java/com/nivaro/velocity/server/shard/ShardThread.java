@@ -367,7 +367,8 @@ public final class ShardThread implements ShardHost {
     @Override
     public void onOwnerChanged(PartitionOwner owner) {
         if (owner.nodeId() == context.config().nodeId()) {
-            executeTask(() -> LOGGER.info("node {} owns partition {} in epoch {}", owner.nodeId(), owner.partition(), owner.epoch()));
+            executeTask(() -> LOGGER.info(
+                    "node {} owns partition {} in epoch {}", owner.nodeId(), owner.partition(), owner.epoch()));
             observer.addWonElection();
         }
         clients.announceOwner(owner);
