@@ -57,6 +57,11 @@ delta pays the whole header. Halving the entry limit again saved 1.3 µs for 1.9
 So the count has two defaults. The shipped `node.yaml` has 48, because a real cluster cannot change it. Local clusters keep shards × nodes, and so do the published figures.
 A shard's replicas share the memory of eight checkpoints; its cost in merges was not measured.
 
+## Checks
+
+The simulator has at most four partitions, so its owners never reach the entry limit. We ran 150 seeds of `--moves --schema-changes` once with a limit of 50 entries/s and periodic work every 7 ms per replica. No safety invariant failed.
+One seed timed out waiting for a schema switch, while its owner was still logging the digests that advance log time. A fault test of real nodes with 48 partitions verified every answer through one kill, but the machine was too busy for its other faults to start.
+
 ## Growing
 
 ```

@@ -36,6 +36,8 @@ A busy shard runs once per 750 µs, sends early, and ticks with the other shards
 | Clients read answers without their pause | Not built: 0.25 ms, but each reply of a shard would then pay for waking the client |
 | A tick below 20,000 requests and events per second | Rejected. At 20,000/s on 12 shards the median is 3.9 ms, which a tick would raise to about 5. The shards then use 4.2 CPUs, so the loop is still self-clocking there |
 
+A trace of one busy shard showed 3.7 sends, 3.4 receives, 1.5 futex calls, one `epoll_wait` and one reading of the CPU clock per iteration.
+
 Three smaller changes were not measured by themselves. An owner no longer announces a commit that the follower computes itself. Incoming links delay their TCP acknowledgements, which were half
 of the time in `recv`. And a replica drops the entries that all peers have, which took the collector from 2.2 to 0.3 µs with 192 partitions.
 
