@@ -15,8 +15,10 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** The client sends the bytes that release 0.3.0 sent for the same calls, and decodes that release's answers. */
@@ -51,6 +53,7 @@ final class RequestBytesTest extends FakeClusterFixture {
         List<String> lines = Files.readAllLines(RECORDING);
         Queue<String> remainingLines = new ConcurrentLinkedQueue<>(lines);
         List<String> exchanges = new CopyOnWriteArrayList<>();
+        Map<String, byte[]> readAnswers = new ConcurrentHashMap<>();
         cluster.handler = request -> {
             boolean isRead = request.type().name().startsWith("READ_");
             ByteReader body = new ByteReader(request.body());
@@ -58,12 +61,18 @@ final class RequestBytesTest extends FakeClusterFixture {
                 ReadBounds.skip(body);
             }
             byte[] query = body.readBytes(body.getRemaining());
-            byte[] answer = HEX.parseHex(remainingLines.remove().split(" ", -1)[2]);
-            exchanges.add(String.join(" ", request.type().name(), HEX.formatHex(query), HEX.formatHex(answer)));
+            Supplier<byte[]> nextAnswer = () -> {
+                String answer = remainingLines.remove().split(" ", -1)[2];
+                exchanges.add(String.join(" ", request.type().name(), HEX.formatHex(query), answer));
+                return HEX.parseHex(answer);
+            };
             if (isRead) {
+                // The client hedges a slow read, with the same id and bytes.
+                byte[] answer = readAnswers.computeIfAbsent(
+                        request.id() + " " + HEX.formatHex(query), attempt -> nextAnswer.get());
                 request.answerRead(writer -> writer.writeBytes(answer));
             } else {
-                request.answer(writer -> writer.writeBytes(answer));
+                request.answer(writer -> writer.writeBytes(nextAnswer.get()));
             }
         };
 
