@@ -52,7 +52,8 @@ The price is that every replica evaluates them, which is 21% of apply. Undo was 
 rest when it is full, takes 0.6 µs. The deltas of a charge fell from 5.8 to 2.4 µs.
 
 **Exact windows join the record on primary and local keys.** Their five tables, with keys too long to be inline, had been 12% of the samples. The gain in total time was within the noise.
-It removes the replay of an hour of inputs from a start. A card with more than 1,024 charges in an hour then has a tree per column, which is O(log n) and takes about ten times the memory of running totals.
+It removes the replay of an hour of inputs from a start. A card with more than 1,024 charges in an hour then has a tree per column, which is O(log n) and takes about ten times the memory of running totals, by calculation.
+A card at 500 charges per second cost 11 to 16 µs per charge, as any other did. The entry in which its rows moved to the trees took up to 3.4 ms.
 
 **A start skips what a later snapshot overrides**, per key name. On average it then replays about 0.8 passes of inputs instead of 1.5, by calculation.
 
@@ -67,5 +68,5 @@ It removes the replay of an hour of inputs from a start. A card with more than 1
 
 - The first sweep visited 0.25 records per millisecond of log time, which is negligible in real time. A preload compresses 90 days into minutes, and spent two thirds of its time there.
   The pace now follows the share of the visited bytes that the sweep frees.
-- Staging operands once per cell, sharing the clocks' event times and caching cutoffs removed their 8% of the samples, but no gain in total time showed above the noise.
+- Staging operands once per cell, sharing the clocks' event times and caching cutoffs removed about 5% of the samples, but no gain in total time showed above the noise.
 - A profile without `-XX:+DebugNonSafepoints` charged the misses of inlined code to harmless methods.

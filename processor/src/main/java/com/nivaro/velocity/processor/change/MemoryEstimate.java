@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 record MemoryEstimate(long eventCount, long timeSpanMillis, long keyCount, long keyWindowMillis) {
     private static final int BYTES_PER_KEY = 57;
 
+    /** Keys differ, so a part of them outgrows the record well before the mean does. */
+    private static final int MAX_MEAN_RECORD_ENTRY_COUNT = 32;
+
+    private static final int MAX_RECORD_BUCKET_COUNT = 900;
+
     /** The expected number of running extremes among n random values is about ln n. */
     private static final int TYPICAL_EXTREME_COUNT = 4;
 
@@ -66,6 +71,10 @@ record MemoryEstimate(long eventCount, long timeSpanMillis, long keyCount, long 
                 || column.function() == AggregateFunction.SUM
                 || column.function() == AggregateFunction.FIRST
                 || column.function() == AggregateFunction.COUNT_DISTINCT;
-        return Math.round(keys * BYTES_PER_KEY + (Math.min(events, keys * entriesPerKey) - keys) * (isWide ? 24 : 16));
+        double entries = Math.min(events, keys * entriesPerKey);
+        boolean isInRecord = entries <= keys * MAX_MEAN_RECORD_ENTRY_COUNT
+                || (column.function().isInvertible() && buckets <= MAX_RECORD_BUCKET_COUNT);
+        int recordEntryBytes = column.isText() ? 20 : 8;
+        return Math.round(keys * BYTES_PER_KEY + (entries - keys) * (isInRecord ? recordEntryBytes : isWide ? 24 : 16));
     }
 }
