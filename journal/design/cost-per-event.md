@@ -11,6 +11,7 @@ Both runs below had a 32-vCPU machine to themselves, with 7 CPUs per node and on
 
 The shorter retention rewrites the index more often. With 300 s and packed window files, the sum would be about 132 B by calculation.
 A run of the final code on tmpfs was cut off by its script's timeout before it reported.
+On a loaded machine, at 100,000/s with a window of 30 s and a retention of 60 s, that code wrote 136.6 B after the first expiry, with no violation.
 
 ## Each change
 
@@ -84,7 +85,7 @@ They exclude the JIT compiler. No run that finished had a violation.
 | `guarded-appends` | Cut off during its audit | |
 
 The largest gap is the schema with 13 aggregates. In a profile of `guarded-appends` on a loaded machine, conditions took 8% of the shards, and windows about a quarter.
-Its log entries were not packed, which is fixed. `uneven-zones` was not timed.
+Its log entries were not packed, which is fixed. It wrote 323 B before and 277 B after, in two overloaded runs of 12 s, most of whose difference is the timing of checkpoints. `uneven-zones` was not timed.
 
 The other interfaces ran once each on a loaded machine, where three nodes of one shard and the sender shared 4 CPUs. All counts were right.
 
@@ -93,3 +94,5 @@ The other interfaces ran once each on a loaded machine, where three nodes of one
 | `import` of 3 million events: CSV, JSON Lines | 112,000, 119,000 | 7.9, 7.0 in the importer, with its start |
 | The Kafka connector, likewise | 90,000 | 11.4 in the connector |
 | HTTP: single appends, reads, batches of 500 | 25,500, 46,000, 224,000 | 110, 54, 15 on the nodes, of which the gateway has 48, 35, 4 |
+
+The connector's profile is flat: 2.1 µs on its polling thread, 0.8 µs in the client, and most of the rest in the JIT compiler. Nothing was changed there.
