@@ -9,8 +9,10 @@ import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -98,8 +100,10 @@ final class FaultScript {
                 new MetadataCommand.Rebalance(List.of(cluster.getAddress(TemporaryCluster.SPARE_NODE_ID)), List.of(1)),
                 false));
         cluster.startNode(TemporaryCluster.SPARE_NODE_ID);
+        AtomicReference<MetadataState> latest = new AtomicReference<>(planned);
         waitUntil(() -> {
-            MetadataState state = client.getMetadata();
+            client.getMetadataAsync().thenAccept(latest::set);
+            MetadataState state = Objects.requireNonNull(latest.get());
             return state.version() >= planned.version() && state.countRemainingMoves() == 0;
         });
         cluster.stopNode(1);

@@ -48,7 +48,9 @@ final class TemporaryCluster implements AutoCloseable {
     private static final int PARTITION_COUNT = 4;
     private static final int MAX_SHARD_COUNT = 2;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
-    private static final Duration OPERATOR_TIMEOUT = Duration.ofSeconds(10);
+
+    /** The time limit of the warm-up ends an earlier wait. */
+    private static final Duration OPERATOR_TIMEOUT = Duration.ofSeconds(60);
 
     /** So small that a replica which lags needs the owner's disk, and soon a checkpoint, and that states are compared between faults. */
     private static final NodeEnvironment ENVIRONMENT = new NodeEnvironment(
