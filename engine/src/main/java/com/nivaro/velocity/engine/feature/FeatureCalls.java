@@ -68,7 +68,7 @@ final class FeatureCalls {
         for (int slot = 0; slot < set.getKeyCount(); slot++) {
             keyValue.clear();
             if (set.getKey(slot).isSecondary() && parser.tryWriteKey(set.getKey(slot), keyValue)) {
-                queries.addQuery(call, slot, keyValue, parser.getAppend().getTime());
+                queries.addQuery(call, slot, keyValue);
                 call.pendingSlots |= 1L << slot;
             }
         }

@@ -32,7 +32,7 @@ final class KeyQueries {
         messagesByPartition = new ByteWriter[context.getLayout().getPartitionCount()];
     }
 
-    void addQuery(FeatureCall call, int slot, ByteWriter keyValue, long eventTime) {
+    void addQuery(FeatureCall call, int slot, ByteWriter keyValue) {
         int partition =
                 ClusterLayout.findPartition(keyValue.getArray(), 0, keyValue.getSize(), messagesByPartition.length);
         ByteWriter message = messagesByPartition[partition];
@@ -43,7 +43,7 @@ final class KeyQueries {
         if (message.isEmpty()) {
             openPartitions.addInt(partition);
         }
-        KeyQuery.writeHeader(call.id, slot, call.partition, eventTime, message);
+        KeyQuery.writeHeader(call.id, slot, call.partition, message);
         SecondaryKeyQuery.write(
                 call.set.getStreamId(),
                 call.set.getKey(slot).index(),

@@ -9,22 +9,21 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
  * One query of a {@link PeerMessageType#KEY_QUERIES}: the {@code i64} id of its call, its {@code var} slot, the {@code var}
  * partition of the event, and the key.
  */
-record KeyQuery(long callId, int slot, int source, long eventTime, SecondaryKeyQuery key) {
+record KeyQuery(long callId, int slot, int source, SecondaryKeyQuery key) {
     static KeyQuery read(ShardContext context, ByteReader message) {
         return new KeyQuery(
                 message.readLong(),
                 message.readVarInt(),
                 context.readPartition(message),
-                message.readLong(),
                 SecondaryKeyQuery.read(message));
     }
 
     /** Writes everything before the key. */
-    static ByteWriter writeHeader(long callId, int slot, int source, long eventTime, ByteWriter message) {
-        return message.writeLong(callId).writeVarLong(slot).writeVarLong(source).writeLong(eventTime);
+    static ByteWriter writeHeader(long callId, int slot, int source, ByteWriter message) {
+        return message.writeLong(callId).writeVarLong(slot).writeVarLong(source);
     }
 
     void write(ByteWriter message) {
-        key.write(writeHeader(callId, slot, source, eventTime, message));
+        key.write(writeHeader(callId, slot, source, message));
     }
 }

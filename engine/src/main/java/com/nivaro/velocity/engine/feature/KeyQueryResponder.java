@@ -8,7 +8,6 @@ import com.nivaro.velocity.engine.read.SecondaryKeyReader;
 import com.nivaro.velocity.processor.format.SizePrefix;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import com.nivaro.velocity.protocol.frame.AppendBody;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -51,7 +50,6 @@ final class KeyQueryResponder {
     private final ShardContext context;
     private final SourceProofs proofs;
     private final ReplicaLookup replicas;
-    private final DeltaTaps taps;
     private final List<Batch> batches = new ArrayList<>();
     private final List<HeldBatch> heldBatches = new ArrayList<>();
     private final ByteWriter replies = new ByteWriter();
@@ -63,7 +61,6 @@ final class KeyQueryResponder {
         this.context = context;
         this.proofs = proofs;
         this.replicas = replicas;
-        taps = new DeltaTaps(context);
     }
 
     /** Queues the queries until the next poll, whose reading of the clocks their staleness needs. */
@@ -77,7 +74,6 @@ final class KeyQueryResponder {
 
     /** Answers the queued queries, and returns the next deadline. It precedes the polls of the replicas, which can apply their events. */
     long answerQueries(long nowNanos) {
-        taps.beginPoll(nowNanos);
         if (!batches.isEmpty()) {
             if (nowNanos >= roundsEndNanos) {
                 firstRoundDeadlineNanos = nowNanos + FIRST_ROUND_TIMEOUT_NANOS;
@@ -101,7 +97,6 @@ final class KeyQueryResponder {
 
     /** Gives the held queries their final reply, if that is due. */
     void answerHeldQueries(long nowNanos) {
-        taps.sendReplies();
         if (!heldBatches.isEmpty()) {
             heldBatches.removeIf(held -> tryAnswerHeld(held, nowNanos));
         }
@@ -111,10 +106,6 @@ final class KeyQueryResponder {
         SecondaryKeyReader reader = replicas.findReader(batch.partition);
         if (reader == null || !reader.canAnswer(nowNanos)) {
             returnBatch(batch);
-            return;
-        }
-        if (batch.queries.stream().allMatch(query -> query.eventTime() != AppendBody.NO_TIME)) {
-            taps.addQueries(batch.queries, batch.originNodeId, batch.originPartition, reader);
             return;
         }
         long commonMillis = reader.measureStalenessMillis(nowNanos);

@@ -27,7 +27,6 @@ import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** A partition's version of the schema, the windows of its key names, and their inputs since the last checkpoint. */
 public final class PartitionWindows implements AutoCloseable {
@@ -43,7 +42,6 @@ public final class PartitionWindows implements AutoCloseable {
     private final WindowInputLog inputLog;
     private final RecentValues recentValues;
     private final WindowSnapshots snapshots;
-    private @Nullable DeltaObserver deltaObserver;
     private final BooleanSupplier hasRecordFormats;
     private final ByteReader content = new ByteReader();
     private final EvaluationRules rules = new EvaluationRules(this);
@@ -344,17 +342,8 @@ public final class PartitionWindows implements AutoCloseable {
         return time;
     }
 
-    public void setDeltaObserver(@Nullable DeltaObserver observer) {
-        deltaObserver = observer;
-    }
-
     /** Applies a new input like {@link #replayInput}. The caller must then record it in the {@link WindowInputLog}. */
     public long applyInput(byte[] array, int end, WindowOperation key, long logTime) {
-        if (deltaObserver != null && key.inputKind == KeyWindows.KIND_RELATIVE_EVENT) {
-            int keyEnd = key.keyOffset + key.keyLength;
-            long time = key.baseTime + new ByteReader(array, keyEnd, end - keyEnd).readSignedVarLong();
-            deltaObserver.beforeDelta(windows[key.windowsIndex], array, key.keyOffset, key.keyLength, time);
-        }
         long expiryTime = addToWindows(array, end, key, logTime);
         if ((key.inputKind == KeyWindows.KIND_BACKFILL || key.inputKind == KeyWindows.KIND_COVERAGE)
                 && windows[key.windowsIndex].getDefinition().isSecondary()) {
