@@ -209,7 +209,8 @@ public final class BenchmarkCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "history_is_preloaded writes the files of this checkout, so it excludes --node-checkout");
         }
-        cluster.killAllNodes();
+        // The zone lab would end during the preload, so it is stopped and started with the nodes.
+        cluster.stopCluster();
         List<String> command = new ArrayList<>(workloadOptions.listArguments());
         command.addFirst(Installation.findInstallation()
                 .homeDirectory()
@@ -220,8 +221,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
         if (exitCode != 0) {
             throw new IllegalStateException("benchmarks/preload-windows failed with exitCode=" + exitCode);
         }
-        cluster.getNodes().forEach(node -> cluster.startNode(node.id()));
-        cluster.waitUntilServing();
+        cluster.startCluster(ClusterSettings.DEFAULTS);
     }
 
     private List<Workload> loadWorkloads() {

@@ -6,11 +6,13 @@ import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.storage.NodeRecovery;
 import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
 import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
+import com.nivaro.velocity.storage.checkpoint.PartitionStore;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
 import com.nivaro.velocity.testkit.cluster.LocalNode;
 import com.nivaro.velocity.testkit.workload.Workload;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -73,6 +75,7 @@ public final class WindowPreloadCommand implements Callable<Integer> {
             for (int partition = 0; partition < partitionCount; partition++) {
                 partitions.add(new PreloadedPartition(config, partition, List.of(storage.openPartition(partition))));
             }
+            long startNanos = System.nanoTime();
             long time = System.currentTimeMillis();
             applyHistory(
                     new HistoryEncoder(config, workload, time - GAP.toMillis()),
@@ -80,18 +83,35 @@ public final class WindowPreloadCommand implements Callable<Integer> {
                     partitions,
                     time);
             partitions.parallelStream().forEach(PreloadedPartition::writeOnlyWindows);
+            printProgress("windows stored", startNanos);
             for (LocalNode node : cluster.getNodes()) {
                 try (var target = new CheckpointStorage(Path.of(node.dataDirectory(), "state"), options)) {
+                    Map<Integer, PartitionStore> stores = new HashMap<>();
                     for (int partition : NodeConfig.load(node.getConfigFile()).getPartitions()) {
-                        partitions.get(partition).installCheckpoint(0, target.openPartition(partition));
+                        stores.put(partition, target.openPartition(partition));
                     }
+                    stores.entrySet().parallelStream()
+                            .forEach(store -> install(partitions.get(store.getKey()), store.getValue()));
                 }
             }
+            printProgress("windows copied to every node", startNanos);
         } finally {
             partitions.forEach(PreloadedPartition::close);
         }
         Directories.deleteRecursively(temporaryDirectory);
         return ExitCode.OK;
+    }
+
+    private static void install(PreloadedPartition partition, PartitionStore target) {
+        try {
+            partition.installCheckpoint(0, target);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    private static void printProgress(String step, long startNanos) {
+        System.out.printf("%s after %d s%n", step, TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos));
     }
 
     /** The next round is encoded while the partitions apply the current one. */
@@ -116,9 +136,7 @@ public final class WindowPreloadCommand implements Callable<Integer> {
                 partition.discardChanges();
             });
             if (end * PROGRESS_LINE_COUNT / eventCount > start * PROGRESS_LINE_COUNT / eventCount) {
-                System.out.printf(
-                        "windows of %,d of %,d events after %d s%n",
-                        end, eventCount, TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos));
+                printProgress("windows of %,d of %,d events".formatted(end, eventCount), startNanos);
             }
         }
     }
