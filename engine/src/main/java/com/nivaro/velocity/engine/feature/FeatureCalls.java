@@ -7,6 +7,7 @@ import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.feature.FeatureRequestParser;
 import com.nivaro.velocity.processor.feature.FeatureSet;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
@@ -55,6 +56,11 @@ final class FeatureCalls {
     Request beginCall(int partition, PartitionState state, Request request, ByteReader append, long arrivalNanos) {
         FeatureRequestParser parser = state.getFeatureParser();
         FeatureSet set = parser.loadRequest(append.getArray(), append.getOffset(), append.getRemaining());
+        if (set.isSubstitute() && context.schemas().findNewerSchema(state) != null) {
+            throw new VelocityException(
+                    ErrorCode.POSITION_NOT_REACHED,
+                    "the partition has not applied the latest schema, and lacks the feature set");
+        }
         long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(parser.getAppend().getFeatureTimeoutMillis());
         FeatureCall call = new FeatureCall(
                 this,

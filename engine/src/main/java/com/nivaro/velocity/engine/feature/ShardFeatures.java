@@ -24,7 +24,7 @@ public final class ShardFeatures {
      * Returns the request that the write path must handle in place of {@code request}. That is the same one unless it is an
      * append with a feature set. {@code body} is not advanced.
      *
-     * @throws VelocityException if the schema of {@code state} lacks the set
+     * @throws VelocityException if the schema of {@code state} does not serve the set yet
      */
     public Request beginCall(
             FrameType type, int partition, PartitionState state, Request request, ByteReader body, long arrivalNanos) {

@@ -108,7 +108,7 @@ class RecordLookupsTest {
                 0,
                 new byte[0],
                 true,
-                false,
+                null,
                 state.getTimeSteps().getHorizon());
         return new PendingWrite(new Request(ByteWriter::new, 1, 0), append, identity.getSize(), false);
     }

@@ -179,7 +179,7 @@ public final class SchemaEffects {
         }
         for (FeatureSetDefinition set : stream.featureSets()) {
             if (declared.findFeatureSet(set.name()) == null) {
-                addEffect(null, "appends to %s that name the feature set %s are refused", stream.name(), set.name());
+                addEffect(null, "new events of %s that name the feature set %s are refused", stream.name(), set.name());
             }
         }
         if (declared.requiredDecisionIndex() != stream.requiredDecisionIndex()

@@ -6,7 +6,6 @@ import java.util.List;
 
 /** Parses {@code feature_sets} of a stream. */
 final class FeatureSetParser {
-    private static final int MAX_KEY_COUNT = 64;
 
     private FeatureSetParser() {}
 
@@ -22,9 +21,10 @@ final class FeatureSetParser {
                 .map(reference -> resolveKey(reference, keys).index())
                 .toList();
         if (keyIndexes.isEmpty()
-                || keyIndexes.size() > MAX_KEY_COUNT
+                || keyIndexes.size() > FeatureSetDefinition.MAX_KEY_COUNT
                 || keyIndexes.stream().distinct().count() < keyIndexes.size()) {
-            throw declaration.createError("expected 1 to %s different keys".formatted(MAX_KEY_COUNT));
+            throw declaration.createError(
+                    "expected 1 to %s different keys".formatted(FeatureSetDefinition.MAX_KEY_COUNT));
         }
         return new FeatureSetDefinition(declaration.name(), keyIndexes);
     }

@@ -7,4 +7,6 @@ import java.util.List;
  *
  * @param keyIndexes in the order of the declaration
  */
-public record FeatureSetDefinition(String name, List<Integer> keyIndexes) {}
+public record FeatureSetDefinition(String name, List<Integer> keyIndexes) {
+    public static final int MAX_KEY_COUNT = Long.SIZE;
+}

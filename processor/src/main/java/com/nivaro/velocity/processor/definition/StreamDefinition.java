@@ -57,10 +57,12 @@ public record StreamDefinition(
     }
 
     public @Nullable FeatureSetDefinition findFeatureSet(String setName) {
-        return featureSets.stream()
-                .filter(set -> set.name().equals(setName))
-                .findFirst()
-                .orElse(null);
+        for (FeatureSetDefinition set : featureSets) {
+            if (set.name().equals(setName)) {
+                return set;
+            }
+        }
+        return null;
     }
 
     public boolean hasRetention() {

@@ -1,9 +1,7 @@
 package com.nivaro.velocity.processor.feature;
 
-import com.nivaro.velocity.processor.definition.FeatureSetDefinition;
 import com.nivaro.velocity.processor.definition.FieldDefinition;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
-import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
@@ -49,9 +47,9 @@ public final class FeatureRequestParser {
 
     /**
      * Loads an {@link AppendBody} that has a {@link FeatureRequest}, and returns its set. The array must not change while the
-     * methods below are used.
+     * methods below are used. An unknown set gets a substitute: the owner refuses a new event, but a retry must succeed.
      *
-     * @throws VelocityException if the schema lacks the stream or the set
+     * @throws VelocityException if the schema lacks the stream, or the set is pending
      * @throws MalformedDataException if the body violates the encoding
      */
     public FeatureSet loadRequest(byte[] source, int offset, int length) {
@@ -127,27 +125,15 @@ public final class FeatureRequestParser {
                 return set;
             }
         }
-        throw createRefusal(
-                streamId,
-                Objects.requireNonNull(append.createFeatureRequest(array)).setName());
-    }
-
-    /** A pending version may already serve elsewhere, so the refusal of its new set must not be final. */
-    private VelocityException createRefusal(int streamId, String setName) {
-        StreamDefinition stream = schema.getStreams().get(streamId);
-        return schema.getDeclaredStreams().get(streamId).findFeatureSet(setName) == null
-                ? new VelocityException(
-                        ErrorCode.INVALID_INPUT,
-                        "unknown feature set '%s'; stream '%s' has %s"
-                                .formatted(
-                                        setName,
-                                        stream.name(),
-                                        stream.featureSets().stream()
-                                                .map(FeatureSetDefinition::name)
-                                                .toList()))
-                : new VelocityException(
-                        ErrorCode.AGGREGATE_INCOMPLETE,
-                        "feature set %s is new in schema version=%s, which is pending until its aggregates are complete"
-                                .formatted(setName, schema.getVersion()));
+        // A pending version may already serve elsewhere, so the refusal of its new set must not be final.
+        String setName =
+                Objects.requireNonNull(append.createFeatureRequest(array)).setName();
+        if (schema.getDeclaredStreams().get(streamId).findFeatureSet(setName) != null) {
+            throw new VelocityException(
+                    ErrorCode.AGGREGATE_INCOMPLETE,
+                    "feature set %s is new in schema version=%s, which is pending until its aggregates are complete"
+                            .formatted(setName, schema.getVersion()));
+        }
+        return FeatureSet.createSubstitute(schema.getStreams().get(streamId));
     }
 }

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.request;
 
+import com.nivaro.velocity.processor.definition.FeatureSetDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.AppendCommand;
 import com.nivaro.velocity.processor.format.CommandType;
@@ -15,15 +16,16 @@ import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.DecisionAnswer;
+import com.nivaro.velocity.protocol.frame.FeatureRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An event that becomes an append, a duplicate or a refusal. Deduplication comes before the checks of its time and of
+ * An event that becomes an append, a duplicate or a refusal. Deduplication comes before the checks of its time, its feature set and
  * the required decision, so that the retry of a stored event succeeds.
  *
  * @param time the time as sent, or {@link #NO_TIME}
  * @param excludesCurrent whether the answer has the aggregates from before the event
- * @param keepsValues whether the request names a feature set
+ * @param features null unless the request names a feature set
  */
 public record PreparedAppend(
         StreamDefinition stream,
@@ -31,7 +33,7 @@ public record PreparedAppend(
         long time,
         byte[] fields,
         boolean excludesCurrent,
-        boolean keepsValues,
+        @Nullable FeatureRequest features,
         RetentionHorizon horizon)
         implements PreparedWrite {
 
@@ -108,6 +110,15 @@ public record PreparedAppend(
             return "decision must be %s: it is the required_decision of stream %s"
                     .formatted(stream.decisions().get(requiredDecisionIndex).name(), stream.name());
         }
+        if (features != null && stream.findFeatureSet(features.setName()) == null) {
+            return "unknown feature set '%s'; stream '%s' has %s"
+                    .formatted(
+                            features.setName(),
+                            stream.name(),
+                            stream.featureSets().stream()
+                                    .map(FeatureSetDefinition::name)
+                                    .toList());
+        }
         return findTimeViolation(timeMillis);
     }
 
@@ -129,7 +140,7 @@ public record PreparedAppend(
 
     /** Like {@link CommandType#beginCommand}, for the command that stores this event. */
     int beginEventCommand(CommandType type, ByteWriter entry) {
-        if (keepsValues) {
+        if (features != null) {
             SizePrefix.endContent(entry, CommandType.KEEP_VALUES.beginCommand(entry));
         }
         return type.beginCommand(entry);

@@ -139,7 +139,7 @@ public final class RequestValidator {
                 append.getTime(),
                 Arrays.copyOfRange(array, fieldsOffset, body.getOffset()),
                 append.excludesCurrent(),
-                append.hasFeatures() && !stream.featureSets().isEmpty(),
+                append.createFeatureRequest(array),
                 components.progress().getHorizon());
         return guard == null
                 ? event

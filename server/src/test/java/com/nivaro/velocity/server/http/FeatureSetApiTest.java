@@ -168,7 +168,7 @@ class FeatureSetApiTest {
     }
 
     @Test
-    void refusesAnUnknownSetWithoutEffectUntilTheSchemaHasIt() {
+    void refusesAnUnknownSetForANewEventButNotForARetry() {
         Event charge = createCharge("e1", "unknown", "card", 1);
         AppendOptions options = SCORER.withFeatureSet("small");
 
@@ -183,6 +183,18 @@ class FeatureSetApiTest {
         AppendResult result = client.append(STREAM, charge, options);
         assertThat(result.isDuplicate()).isFalse();
         assertThat(result.features()).containsOnlyKeys("card");
+
+        client.submitMetadataCommand(
+                new MetadataCommand.ApplySchema(2, "test", new SchemaSource(SCHEMA.formatted(""), false)), false);
+        InProcessCluster.waitUntil(
+                "every partition has dropped the set",
+                () -> client.getSchemaProgress().stream().allMatch(progress -> progress.version() == 3));
+        AppendResult retry = client.append(STREAM, charge, options);
+        assertThat(retry.isDuplicate()).isTrue();
+        assertThat(retry.features().get("card").aggregates())
+                .isEqualTo(result.features().get("card").aggregates());
+        assertThatThrownBy(() -> client.append(STREAM, createCharge("e2", "unknown", "card", 1), options))
+                .hasMessageContaining("unknown feature set");
     }
 
     @Test
