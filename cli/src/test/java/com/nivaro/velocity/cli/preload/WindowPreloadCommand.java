@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -136,7 +137,7 @@ public final class WindowPreloadCommand implements Callable<Integer> {
                 partition.discardChanges();
             });
             if (end * PROGRESS_LINE_COUNT / eventCount > start * PROGRESS_LINE_COUNT / eventCount) {
-                printProgress("windows of %,d of %,d events".formatted(end, eventCount), startNanos);
+                printProgress(String.format(Locale.ROOT, "windows of %,d of %,d events", end, eventCount), startNanos);
             }
         }
     }
