@@ -177,18 +177,13 @@ class FeatureSetApiTest {
                         VelocityException.class,
                         refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.INVALID_INPUT))
                 .hasMessageContaining("unknown feature set 'small'; stream 'transactions' has [scorer]");
-        SchemaSource next = new SchemaSource(SCHEMA.formatted("small: {keys: [card]}"), false);
-        client.submitMetadataCommand(new MetadataCommand.ApplySchema(1, "test", next), false);
+        applySchema(1, "small: {keys: [card]}");
 
         AppendResult result = client.append(STREAM, charge, options);
         assertThat(result.isDuplicate()).isFalse();
         assertThat(result.features()).containsOnlyKeys("card");
 
-        client.submitMetadataCommand(
-                new MetadataCommand.ApplySchema(2, "test", new SchemaSource(SCHEMA.formatted(""), false)), false);
-        InProcessCluster.waitUntil(
-                "every partition has dropped the set",
-                () -> client.getSchemaProgress().stream().allMatch(progress -> progress.version() == 3));
+        applySchema(2, "");
         AppendResult retry = client.append(STREAM, charge, options);
         assertThat(retry.isDuplicate()).isTrue();
         assertThat(retry.features().get("card").aggregates())
@@ -229,5 +224,14 @@ class FeatureSetApiTest {
 
     private static Event createCharge(String id, String account, String card, long amount) {
         return Event.withId(id).with("account", account).with("card", card).with("amount", amount);
+    }
+
+    /** Applies the version after {@code baseVersion}, and waits until every partition has it. */
+    private void applySchema(int baseVersion, String extraFeatureSet) {
+        SchemaSource source = new SchemaSource(SCHEMA.formatted(extraFeatureSet), false);
+        client.submitMetadataCommand(new MetadataCommand.ApplySchema(baseVersion, "test", source), false);
+        InProcessCluster.waitUntil(
+                "every partition has the new version",
+                () -> client.getSchemaProgress().stream().allMatch(progress -> progress.version() > baseVersion));
     }
 }
