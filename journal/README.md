@@ -55,6 +55,7 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 | | Aggregate functions and long windows | [Aggregates](design/aggregates.md) |
 | | One record per key | [Window records](design/window-records.md) |
 | | Secondary keys | [Delta streams](design/delta-streams.md) |
+| | Features of all keys in one call | [Feature sets](design/feature-sets.md) |
 | | Decisions and idempotency keys | [Decisions](design/decisions.md) |
 | | The answer to a retry | [Retried answers](design/retried-answers.md) |
 | Schema | The stored form | [Compiled schema](design/compiled-schema.md) |

@@ -22,3 +22,10 @@ Against nodes of 0.3.0 with 2,000 cards and 360,000 events of history, 30 s at 2
 traffic, so 15% were declined. `ScorerWorkloadTest` also runs a cluster whose guard marks the wrong field, and gets wrong features and unjustified declines.
 
 The history went in at 19,000 events/s on four shared CPUs with cold nodes. At that cost, 2 million cards do not fit a short benchmark; they need a faster store, or a preload of the windows alone.
+
+## The preload of windows
+
+`benchmarks/preload-windows` now applies the same history to the window stores, without a log or replication, and installs the result as every replica's checkpoint. The 360 million events of 2 million cards took 229 s
+(1.57 million/s), and storing them another 130 s, before the copies ran in parallel. The history through the client remains for the comparison with 0.3.0, whose window files differ.
+
+The first such run failed after the preload: the zone lab ends when it is idle. The benchmark now restarts the lab with the nodes.
