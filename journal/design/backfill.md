@@ -29,3 +29,15 @@ The bits are not replicated, so a new owner repeats the three steps.
 ## Apply
 
 Each event was added by itself, and half of apply was the wait for its key's cache lines. A batch now announces 32 keys before it adds the first.
+That took apply from about 1.8 to 0.6 µs per event, by the samples of two profiles on a busy machine.
+
+## Result
+
+| Backfill | Machine | Load | Events/s |
+|---|---|---:|---:|
+| A card's sum | [Quiet](adaptive-rates.md#on-a-quiet-machine), 12 shards | 250,000/s | 789,000 |
+| The same, before keys were announced | 4 busy CPUs for 3 shards and the generator | 20,000/s | 209,000 |
+| A card's sum of a mutable field, with the scan of updates | The same | 20,000/s | 110,000 |
+| A merchant's sum | The same | 20,000/s | 145,000 |
+
+Each is one run. The last three did not hold the limit of 20 ms, which that machine also missed without them.

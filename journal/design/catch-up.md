@@ -16,7 +16,7 @@ The store has 100 million payments in 4 partitions, on three separate replicas (
 | All files, as before | 3,700 | 9.5 | Measured, as a rebuild |
 | Identical segments, and the sender's index | At least 1,030 | 2.6 | Calculated: the missed segments and the index, at the CPU time of files |
 | Identical segments, and an index built from them | 135, or up to 1,160 with the open segments | Between the two others | Calculated |
-| **Records (chosen)** | **220** | **8.6** | Measured |
+| **Records (chosen)** | **220** | **8.6** | Measured, with DEFLATE |
 
 Identical segments were not built. They are cheaper per byte, and would let backups change their source and one replica encode for all. But:
 
@@ -62,5 +62,43 @@ Before that, the receiver returns to the same source for as long as the copy has
 ## What it costs
 
 - A replica keeps its own old records, so a divergence in the last 5 s before its outage, which no comparison has seen, is no longer overwritten by the copy. A quarantined or damaged replica still copies files.
-- The open segments and dictionaries are copied within the receiver's disk, up to 256 MiB each, because its own store may append to them again after a failed attempt.
+- Each catch-up seals the open segments, and copies the open dictionaries within the receiver's disk, because its own store may append to them again after a failed attempt.
 - Backups still depend on their source.
+
+## Later changes
+
+| Change | Why | Gain by itself |
+|---|---|---|
+| Records are sent in columns, with inline texts | DEFLATE was 79% of the sender's CPU time, on ids and keys that are random | 1.10 times the missed bytes (88 MiB for 80), instead of 1.24 to 1.49 in four runs. The sender's time was not measured again |
+| Four partitions at a time, from both peers | On separate machines a rebuild used one connection to one owner, at 66 MB/s | 156 MiB/s instead of 94 to 107, on 4 shared CPUs |
+| Open segments are linked and sealed, not copied | A catch-up of 35 MB took 15 s on a quiet machine, most of it for the paced local copy of a segment of 250 MiB | Not measured |
+
+A peer that replication has not named may hold a timeline that accepted data loss has given up. A voter that installed that checkpoint could lose entries that it has acknowledged since, so such a sender checks its epoch.
+
+## Interruptions, with real processes
+
+The replica has 4 partitions of 1 GB. Each is one run of `benchmarks/recovery`, and every answer was verified.
+
+| Step | Stored, MiB | Copied, MiB |
+|---|---:|---:|
+| `paused-rebuild`: a source is stopped for 1 s at 40% | 3,964 | 3,964 |
+| `lost-source-rebuild`: it is stopped for 60 s at 90%, and the other peer completes two partitions by records | 4,109 | 4,667 |
+
+In the second run those two partitions had no majority for 54 s: 19 s of waiting for the source, and 35 s for 8 million records each, with DEFLATE. Copying their files again would have been sooner on these CPUs.
+The choice counts bytes, not time.
+
+## The size of the log
+
+`wal_size_limit` stays at 8 GiB, not a share of the disk. A start reads every segment of the log, so a peer that restarts during an outage would take longer in proportion, while its partitions have no majority.
+The returning replica would also apply the log on its shards, beside requests, where records are appended by paced threads. A larger limit pays where the windows are larger than the log of the outage. This was not measured.
+
+## Three sizes
+
+![CPU, start, catch-up and latency at three sizes](catch-up-sizes.svg)
+
+`benchmarks/plot sizes benchmarks/results/sizes.jsonl` draws one run at each of 1.2, 12 and 120 million events, at 20,000/s. All nodes and the generator shared 4 CPUs of a busy machine, so the latency is the machine's.
+The catch-up follows an outage of 3 million events, and used DEFLATE. From the smallest size to the largest, CPU time went from 74 to 71 µs, the start from 12 to 15 s, and the copy from 246 to 253 MiB.
+
+At 39,111 files, a status request cost shard 0 a total of 0.31 ms and the other shard 0.12 ms, with their wake-ups and socket calls, on that machine. A node without files had the same sum, 0.48 ms in the same tool.
+Building the status was a tenth of shard 0's samples. The `periodic` threads took 15 ms per second instead of 495, since they measure a store again only after it has changed.
+The `filter` thread still visits every index file four times per second, and for each filter that it loads.

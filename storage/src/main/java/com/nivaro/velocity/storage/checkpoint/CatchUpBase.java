@@ -46,8 +46,7 @@ record CatchUpBase(
         }
         HistoryState complete = manifest.history();
         Set<String> names = incoming.listVerifiedNames(Offer.listHistoryOffers(complete));
-        var kept = new HistoryState(
-                complete.segments().dropNewestEvents(names::contains), complete.index(), complete.stateRecordLimit());
+        HistoryState kept = complete.withSegments(complete.segments().dropNewestEvents(names::contains));
         return names.containsAll(kept.listFiles().keySet()) && 2 * countBytes(kept) > countBytes(complete)
                 ? create(incoming.getDirectory(), manifest, kept, false)
                 : null;

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -50,14 +51,25 @@ final class RecordReceiver {
         nextStart = base.start();
     }
 
-    /** Moves the base to this receiver's directory. Files that never grow are linked, and the others copied. */
+    /** Moves the base to this receiver's directory. It links the files that it need not append to, and copies the others. */
     void adoptBase() throws IOException {
         if (base.directory().equals(directory)) {
             return;
         }
         deleteDirectory(directory, context);
         PrivateFiles.createDirectory(directory);
-        Set<String> immutableNames = base.history().listImmutableFiles();
+        // The replica's store may append to a linked segment again, after the length that this one reads. A longer file
+        // may have the rest of a reused one, which sealing would keep on disk.
+        Set<String> exactNames = new HashSet<>();
+        for (Map.Entry<String, Long> file :
+                base.history().segments().listFiles().entrySet()) {
+            if (Files.size(base.directory().resolve(file.getKey())) == file.getValue()) {
+                exactNames.add(file.getKey());
+            }
+        }
+        HistoryState history =
+                base.history().withSegments(base.history().segments().sealFiles(exactNames));
+        Set<String> immutableNames = history.listImmutableFiles();
         for (Map.Entry<String, Long> file : new TreeMap<>(base.history().listFiles()).entrySet()) {
             Path source = base.directory().resolve(file.getKey());
             Path target = directory.resolve(file.getKey());
@@ -67,7 +79,7 @@ final class RecordReceiver {
                 new TransferFile(file.getKey(), file.getValue()).copyContent(source, target, pacer);
             }
         }
-        commitProgress(base.history(), base.newest());
+        commitProgress(history, base.newest());
     }
 
     /**
@@ -106,8 +118,7 @@ final class RecordReceiver {
             Files.move(directory.resolve(name), incoming.resolve(name), StandardCopyOption.ATOMIC_MOVE);
         }
         SegmentState segments = history.segments().withEndOffsets(sent.history().segments());
-        sent.withHistory(new HistoryState(segments, history.index(), history.stateRecordLimit()))
-                .writeTo(incoming, pacer);
+        sent.withHistory(history.withSegments(segments)).writeTo(incoming, pacer);
         deleteDirectory(directory, context);
     }
 

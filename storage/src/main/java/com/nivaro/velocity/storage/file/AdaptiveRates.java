@@ -17,14 +17,19 @@ public final class AdaptiveRates {
     public static final Duration INTERVAL = Duration.ofMillis(100);
 
     /** Shorter durations have no penalty. They leave a margin to the 20 ms that a client may wait. */
-    private static final double SLOW_REQUEST_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
+    private static final double SLOW_REQUEST_NANOS = TimeUnit.MILLISECONDS.toNanos(14);
 
-    private static final double SLOW_LOG_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+    private static final double SLOW_LOG_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    /** A penalty is the logarithm of the factor by which a rate falls: 2 for a request of 48 ms, and at most 3. */
-    private static final double PENALTY_EXPONENT = 0.5;
+    /** A penalty is the logarithm of the factor by which a rate falls: 1.7 for a request of 20 ms. It ends at 74 ms. */
+    private static final double PENALTY_EXPONENT = 1.5;
 
-    private static final double MAX_PENALTY = Math.log(3);
+    private static final double MAX_PENALTY = 2.5;
+
+    /** The limits of the change in one interval. */
+    private static final double MAX_FALL = Math.log(3);
+
+    private static final double MAX_RISE = Math.log(1.5);
 
     /** The growth of a rate per interval. It rises to the maximum in 10 s without a reduction. */
     private static final double MIN_GROWTH = 0.01;
@@ -35,8 +40,8 @@ public final class AdaptiveRates {
     /** The factor by which work may raise the penalty that the node has without it. */
     private static final double BASELINE_TOLERANCE = 1.25;
 
-    /** A request of about 45 ms. A higher baseline would hide any further delay. */
-    private static final double MAX_BASELINE = 0.65;
+    /** A request of about 40 ms. A higher baseline would hide any further delay. */
+    private static final double MAX_BASELINE = 1.6;
 
     /** The weights of an interval in the baseline. */
     private static final double IDLE_WEIGHT = 0.03;
@@ -100,7 +105,7 @@ public final class AdaptiveRates {
             if (!isProbing) {
                 growth = excessPenalty > 0 ? MIN_GROWTH : Math.min(MAX_GROWTH, growth + GROWTH_STEP);
                 double change = wasLimiting ? growth - excessPenalty : Math.min(0, -excessPenalty);
-                value = Math.clamp(value * Math.exp(change), minimum, maximum);
+                value = Math.clamp(value * Math.exp(Math.clamp(change, -MAX_FALL, MAX_RISE)), minimum, maximum);
             }
             return true;
         }

@@ -42,6 +42,10 @@ public record HistoryState(SegmentState segments, IndexState index, long stateRe
         writer.writeVarLong(stateRecordLimit);
     }
 
+    public HistoryState withSegments(SegmentState next) {
+        return new HistoryState(next, index, stateRecordLimit);
+    }
+
     /** Returns the committed length of each file by name. A file may be longer. */
     public Map<String, Long> listFiles() {
         Map<String, Long> files = new HashMap<>(segments.listFiles());

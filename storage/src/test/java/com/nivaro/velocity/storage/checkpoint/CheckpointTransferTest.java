@@ -209,6 +209,8 @@ class CheckpointTransferTest {
         assertThat(target.store.hasDamage()).isFalse();
         target.reopenStore();
         target.assertStateAt(8);
+        // The store appends to a segment that the interrupted attempt has linked.
+        target.writeCheckpointsThrough(9);
         replaceSource(directory, 11);
         transferCheckpoint(0, NO_FAULT);
         assertThat(receivedBytes).isLessThan(firstBytes);

@@ -92,6 +92,16 @@ public record SegmentState(
         return listBlockFiles().stream().collect(Collectors.toMap(BlockFile::getName, BlockFile::contentHash));
     }
 
+    /** Seals the segments with {@code fileNames}, without writing to them. An incomplete block stays in the manifest. */
+    public SegmentState sealFiles(Set<String> fileNames) {
+        List<Segment> sealed = segments.stream()
+                .map(segment -> segment.withFile(
+                        segment.file(),
+                        segment.isSealed() || fileNames.contains(segment.file().getName())))
+                .toList();
+        return new SegmentState(nextFileId, sealed, dictionaries, endOffsets);
+    }
+
     /** Returns this state with the end offsets of {@code other}, which has at least the same events. */
     public SegmentState withEndOffsets(SegmentState other) {
         return new SegmentState(nextFileId, segments, dictionaries, other.endOffsets);
