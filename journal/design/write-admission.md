@@ -54,12 +54,14 @@ and the logs show such a change every few seconds. That is the likely cause of t
 **Problem.** The rules above see only the owner's queues. When the CPU is the limit, the backlog is in the sockets instead, and only the clients' `maxInFlight` bounds it. With enough in flight, each
 request was read just before its timeout.
 
-Three nodes with one CPU each ran only profiled first-tier code, so that one generator could overload them. They answer about 65,000/s. The rate rose from 25,000/s to 100,000/s for 12 s, with up to 2 million requests in flight. One run each:
+Three nodes with one CPU each ran only profiled first-tier code, so that one generator could overload them. They answer 55,000 to 65,000/s. The rate rose from 25,000/s to 100,000/s for 12 s, with up to 2 million requests in flight. The machine was busy, and the generator late in every run:
 
-| Nodes | Answered per second after the first errors; in the whole surge | Their latency | Seconds until the median is back |
+| Nodes | Answered per second in the surge, two runs | Median latency while no more than half failed | Seconds until the median is back |
 |---|---|---|---|
-| Release 0.3.0 | 45,000; 53,500, with 9% of steal time | Near the timeout of 2 s | 4 |
-| With `LoadShedder` | 56,000; 56,800 | 170 to 400 ms | 1 |
+| Release 0.3.0 | 53,500; 63,500 | 1.7 to 2 s, once the queue is full | 4; 3 |
+| With `LoadShedder` | 56,800; 46,400 | Mostly 170 to 840 ms | 1; 1 |
+
+So it gains latency and recovery, and no throughput: every excess request now reaches a node and is refused there, where many used to time out in the client.
 
 On a quiet machine, nodes of 4 CPUs at 450,000/s were offered 1,170,000/s for 7 s. They answered 797,000/s, and from 1 s after the surge at most 0.4% were late. That is one run, with windows of 20 s.
 
