@@ -41,3 +41,4 @@ That took apply from about 1.8 to 0.6 µs per event, by the samples of two profi
 | A merchant's sum | The same | 20,000/s | 145,000 |
 
 Each is one run. The last three did not hold the limit of 20 ms, which that machine also missed without them.
+While the updates are scanned, `schema show` reports no progress. In a later run on that machine, the scan had not ended after the 7 s that were sampled.

@@ -69,9 +69,9 @@ Before that, the receiver returns to the same source for as long as the copy has
 
 | Change | Why | Gain by itself |
 |---|---|---|
-| Records are sent in columns, with inline texts | DEFLATE was 79% of the sender's CPU time, on ids and keys that are random | 1.10 times the missed bytes (88 MiB for 80), instead of 1.24 to 1.49 in four runs. The sender's time was not measured again |
+| Records are sent in columns, with inline texts | DEFLATE was 79% of the sender's CPU time, on ids and keys that are random | 1.10 and 1.17 times the missed bytes (88 MiB for 80, and 154 for 132), instead of 1.24 to 1.49 in four runs. The sender's time was not measured again |
 | Four partitions at a time, from both peers | On separate machines a rebuild used one connection to one owner, at 66 MB/s | 156 MiB/s instead of 94 to 107, on 4 shared CPUs |
-| Open segments are linked and sealed, not copied | A catch-up of 35 MB took 15 s on a quiet machine, most of it for the paced local copy of a segment of 250 MiB | Not measured |
+| Open segments are linked and sealed, not copied | A catch-up of 35 MB took 15 s on a quiet machine, most of it for the paced local copy of a segment of 250 MiB | Not measured there. On the busy machine, one run took 20 s, against 20 to 28 s in four before |
 
 A peer that replication has not named may hold a timeline that accepted data loss has given up. A voter that installed that checkpoint could lose entries that it has acknowledged since, so such a sender checks its epoch.
 
