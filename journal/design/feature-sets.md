@@ -20,8 +20,7 @@ other partitions, and receive the event later, as a delta. No value may include 
 Three runs of each, not alternated: zone lab with 2 ms between zones, 1,000 calls/s, 5,000 cards, C1 only, on a busy machine, with no violation. The tails are mostly the machine's. The medians differ by the second commit.
 CPU time was equal, but polling dominates it at that rate, so the runs say nothing about the cost per call.
 
-B gives fresher values: it includes every earlier event of the same partition. It doubles the median, though, and a scorer cannot use a missing key. Its code is the commit "Take the values of secondary keys just before the
-event's delta", which the next commit reverts.
+B gives fresher values: it includes every earlier event of the same partition. It doubles the median, though, and a scorer cannot use a missing key. Its code is commit 2fd6e1cd, which the next commit reverts.
 
 ## Other choices
 
