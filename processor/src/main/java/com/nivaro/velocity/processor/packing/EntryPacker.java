@@ -26,6 +26,10 @@ public final class EntryPacker {
 
     private final RowTemplate[] templates = {new RowTemplate(), new RowTemplate()};
     private final boolean[] isTemplateWritten = new boolean[templates.length];
+
+    /** Limits the exceptions of {@link #tryDeriveTemplate} to one per entry and template. */
+    private final boolean[] hasDerivationFailed = new boolean[templates.length];
+
     private final ByteReader commands = new ByteReader();
     private final ByteReader runs = new ByteReader();
     private final ByteReader row = new ByteReader();
@@ -87,6 +91,7 @@ public final class EntryPacker {
         array = payload.getArray();
         coveredEnd = offset;
         Arrays.fill(isTemplateWritten, false);
+        Arrays.fill(hasDerivationFailed, false);
         output.clear();
         output.writeBytes(array, 0, offset).writeInt(length).writeInt(EntryUnpacker.MARKER);
         return true;
@@ -161,12 +166,16 @@ public final class EntryPacker {
     }
 
     private boolean tryDeriveTemplate(int index, int rowStart, ByteReader body) {
+        if (hasDerivationFailed[index]) {
+            return false;
+        }
         RowTemplate template = templates[index];
         template.reset(index == APPENDS ? array[rowStart] & 0xFF : RowTemplate.NO_TYPE);
         try {
             return index == APPENDS ? tryAddAppendSteps(template, body) : tryAddDeltaSteps(template, body);
         } catch (MalformedDataException _) {
-            // A template is only a guess of the row's structure.
+            // A template is only a guess of the row's structure. It is wrong for a guard with the state of a local key.
+            hasDerivationFailed[index] = true;
             return false;
         }
     }
