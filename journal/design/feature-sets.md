@@ -44,6 +44,9 @@ On four shared CPUs of a busy machine, with 100,000 cards of 90 days and 15,000 
 | Gather and answer | 7 |
 | Log | 4 |
 
+With that prefetch, and 50,000 cards, it cost 149 µs: apply 61, the JIT compiler 30. Both runs overloaded the machine and missed the latency limit, so they only rank the costs.
+The second showed 2.7 µs of exceptions in `EntryPacker`, whose template does not fit a guard with the state of a local key. It now gives up once per entry; those rows are still not packed.
+
 The gather is not the bottleneck. The lookups and the evaluation of windows on three replicas are.
 
 ## Wrong guesses
