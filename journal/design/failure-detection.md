@@ -35,6 +35,32 @@ One pause of the owner in the simulator, with 1 ms between zones and syncs of 0.
 So the gap is the timeout plus 7 ms, and the backlog ends 3 ms later. Not built: requesting votes before the candidate's own sync, which saves one sync, and counting the former
 owner's entries as committed once both survivors have them, which saves 3 ms. Both change the rules on which safety rests.
 
+## At peak
+
+`benchmarks/run --rate 250000 --cpus-per-node 7 --poll-idle-cpus --preload --faults ...` on `ff44bcb0`: one run on a machine of 32 CPUs with 0.09% steal and a p99.9 fsync of 4.9 ms. The generator's p99.9 send delay was 1.01 ms,
+just above its limit. No answer was wrong, and no request failed. Each cell has every fault of its kind, which is too few for a median.
+
+| Fault | Gap, ms | Late authorizations | From the first suspicion to the last new owner, ms |
+|---|---|---|---|
+| Kill | 11.9, 13.1 | 110, 201 | 8, 7 |
+| Pause of 1 s | 35.9, 38.5 | 7,109, 3,766 | 7, 9 |
+| Zone cut, nodes only | 37.4, 38.1 | 3,687, 3,692 | 10, 11 |
+| Link slower by 100 ms | 47.9, 55.6 | 4,233, 7,131 | 15, 23 |
+| Disk slower by 500 ms | 15.7, 13.2 | 253, 493 | |
+| Slow CPU | 12.5, 13.8 | 5,640, 28,997 | |
+| Background pauses of 1%, for 5 s | 21.9, 21.1 | 8,357, 9,671 | No election |
+| Pause; cut, with ten times the refunds and no preload | 56.8, 36.0; 35.4, 35.8 | 43,158, 3,786; 3,996, 4,271 | |
+| Pause, with `failure_timeout: 10ms` and no preload | 23.3, 32.6 | 2,933, 2,681 | |
+| Background pauses, with that setting | 470.5 | 69,679 | 42 changes of owner |
+
+The timeout bounds a pause and a cut: 25 of their 37 ms. A margin of 10 ms reaches 23 ms, but costs far more than it saves once nodes pause for 20 ms, so it is a setting. The cause of its gap of 470 ms was not traced.
+The first fault of a run made more authorizations late than the next, which suggests code that is still cold.
+
+Each slow link cost two epochs, because the logs grew during the PreVote. A follower now drops the owner's entries for the first 10 ms of it. In the simulator that leaves one epoch; it was not measured at peak.
+A slow CPU raises no suspicion, so its partitions move only when the [stall meter](stalls.md) reacts.
+
+An earlier run on a host with 4 to 8% of steal had gaps of 31 to 558 ms, and took up to 33 s to recover: recurring delays had raised the timeouts to between 140 and 500 ms.
+
 ## What went wrong
 
 | Guess | What showed it wrong | Now |

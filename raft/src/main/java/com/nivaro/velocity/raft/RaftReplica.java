@@ -539,6 +539,9 @@ public final class RaftReplica {
             throw new IllegalStateException(
                     "nodes %s and %s both own epoch=%s".formatted(context.nodeId, ownerNodeId, getEpoch()));
         }
+        if (election.freezesLog()) {
+            return;
+        }
         election.onOwnerContact();
         context.setOwner(ownerNodeId);
         follower.receiveAppend(ownerNodeId, append);

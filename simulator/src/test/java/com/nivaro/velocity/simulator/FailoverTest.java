@@ -29,9 +29,9 @@ class FailoverTest {
         REPORTED_EXIT(12),
         PAUSE(34),
         ISOLATION(34),
-        INBOUND_CUT(38),
+        INBOUND_CUT(35),
         OUTBOUND_CUT(34),
-        SLOW_INBOUND_LINKS(38);
+        SLOW_INBOUND_LINKS(35);
 
         final long medianGapMillis;
 
@@ -182,6 +182,9 @@ class FailoverTest {
                 scenario.runForMillis(1);
             }
             scenario.runForMillis(150);
+            assertThat(sumEpochs(scenario))
+                    .as("three first epochs and one election")
+                    .isEqualTo(4);
             // A follower that knows its link to be down does not take a write.
             assertThat(responses)
                     .hasSize(60)

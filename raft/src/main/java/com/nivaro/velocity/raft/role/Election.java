@@ -27,6 +27,9 @@ public final class Election {
     /** After a stall of the whole network, the owner's reply can arrive this much later than another voter's. */
     private static final long STALL_END_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+    /** Covers the time between the two followers' suspicions, and the exchange of their requests. */
+    private static final long LOG_FREEZE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
     private final ReplicaContext context;
     private long ownerContactNanos;
     private long timeoutDeadlineNanos;
@@ -38,6 +41,7 @@ public final class Election {
     private long stallEndNanos;
 
     private boolean isPreVoting;
+    private long preVoteStartNanos;
 
     /** Ids instead of a mask, because a replica that suspects its owner still takes that owner's configurations. */
     private final Set<Integer> preVoterIds = new HashSet<>();
@@ -97,6 +101,14 @@ public final class Election {
         }
     }
 
+    /**
+     * Returns whether to drop the owner's entries, as a lossy link would. If both logs grew during the PreVote, each follower
+     * would find its own the better one, and the first campaign would fail.
+     */
+    public boolean freezesLog() {
+        return isOwnerSuspected && isPreVoting && context.activeNanos < preVoteStartNanos + LOG_FREEZE_NANOS;
+    }
+
     public void suspectOwner() {
         isOwnerSuspected = true;
     }
@@ -133,6 +145,7 @@ public final class Election {
                 && context.canCampaign()
                 && context.isHardStateDurable()) {
             isPreVoting = true;
+            preVoteStartNanos = activeNanos;
             preVoterIds.clear();
             retransmitNanos = activeNanos;
             retransmitIntervalNanos = FIRST_RETRANSMIT_NANOS;
