@@ -109,6 +109,14 @@ It costs about 20 s and 70 CPU seconds, so it is off where a peak is impossible:
 A node also skips it while a peer is down, because a partition may be waiting. After a restart of all nodes, the first two therefore stay cold until their next start.
 The limit is a system property and no setting, because release 0.3.0 refuses an unknown setting, and one benchmark starts both.
 
+### What was measured
+
+The gain of the finished warm-up is not in this entry: the one quiet run with an early version hit its timeout. Without one, but with the ahead-of-time cache, a planned stop at 250,000/s made 963 authorizations late,
+0.4% of its second. With the early version, a drain of three of six nodes of 4 CPUs at 150,000/s made 54,431 late, with a gap of 154 ms whose cause is unknown.
+
+Nodes of one CPU on a busy machine gave no usable latency, but their CPU times showed what remains. A returning node that applies a backlog on all its replicas has iterations of 50 to 90 ms even when it is warm, and up to 196 ms when it
+is cold. Each replica's step grows with the time between polls, so the steps of six replicas drive each other to the maximum. The shard is settling meanwhile. One budget per shard would bound its iterations.
+
 ### Not done
 
 The HTTP routes and an application's own client are not warmed up. Neither is the expiry of whole files under a retention.
