@@ -33,6 +33,9 @@ public final class Owner {
     /** After a restart of all nodes, the time since the last entry delays the expiry of a retention that is added later. */
     private static final long MAX_IDLE_MILLIS = TimeUnit.MINUTES.toMillis(10);
 
+    /** A pending version can wait for log time, which this interval advances on an idle partition. */
+    private static final long PENDING_LOG_TIME_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final ShardHost host;
     private final ClusterClock clock;
     private final AcceptedLossTracker lossTracker;
@@ -49,6 +52,7 @@ public final class Owner {
     private final Consumer<PendingWrite> writeQueue = this::addWrite;
     private int pendingWeight;
     private long nextDigestNanos;
+    private long nextPendingLogTimeNanos;
     private long digestOffset;
     private boolean isLogTimeRequested;
 
@@ -83,6 +87,7 @@ public final class Owner {
         nextDigestNanos = state.getSchema().isPending()
                 ? nowNanos
                 : nowNanos + host.getDigestInterval().toNanos();
+        nextPendingLogTimeNanos = nowNanos + PENDING_LOG_TIME_INTERVAL_NANOS;
         digestOffset = state.getOffset();
         fenceCount = state.getFenceCount();
         if (Timelines.getOffsetGap(state.getEpoch(), raft.getEpoch()) > 0) {
@@ -169,6 +174,10 @@ public final class Owner {
             digestOffset = state.getOffset() + 1;
         }
         schemaUpdater.proposeVersions(pendingWeight > 0, nowNanos);
+        if (nowNanos >= nextPendingLogTimeNanos) {
+            nextPendingLogTimeNanos = nowNanos + PENDING_LOG_TIME_INTERVAL_NANOS;
+            isLogTimeRequested |= state.getSchema().isPending();
+        }
         if (isLogTimeRequested && clock.getTimeMillis() > proposer.getLogTime()) {
             addEmptyCommand(nowNanos);
         }
