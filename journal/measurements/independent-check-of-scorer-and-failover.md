@@ -40,9 +40,9 @@ During the slow copies of runs 4 and 5, three clusters shared the CPUs, and run 
 
 | Case | Commit | Result |
 |---|---|---|
-| 40 clients race on the state of three accounts, while seven schema versions change which local keys the decisions use | `50552181` | All 51,622 outcomes form sequences without a gap or a repetition |
+| 40 clients race on the state of three accounts, while seven schema versions change which local keys the decisions use | `76675b34` | All 51,622 outcomes form sequences without a gap or a repetition |
 | Racing and late charges against a card's sliding limit; 300 reversals that race their charges | `50552181` | The limits hold. Each charge is either reversed or rejected |
-| Each new construct before `upgrade finalize`; a return to 0.3.0 after a kill during the warm-up | `76675b34` | Each is refused, except that the case of `local_keys` had another mistake. 0.3.0 starts and serves |
+| Each new construct before `upgrade finalize`; a return to 0.3.0 after a kill during the warm-up | `425df916` | Each is refused. 0.3.0 starts and serves |
 | Features beside `include`, `exclude_current` and recorded outcomes | `afa7f98d` | As documented |
 | The commands of 0.3.0 against `scorer.yaml` | `afa7f98d` | No wrong value. Reads of local keys and `schema show` fail, and an `import` with a rejected event had not ended after 90 s |
 | Decisions on local keys through a rollback, a restart and their return | `0a50771a` | Replays, state and the feed are unchanged |
