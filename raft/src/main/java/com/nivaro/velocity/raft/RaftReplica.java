@@ -9,43 +9,20 @@ import com.nivaro.velocity.raft.context.RaftHost;
 import com.nivaro.velocity.raft.context.RaftOptions;
 import com.nivaro.velocity.raft.context.ReplicaContext;
 import com.nivaro.velocity.raft.context.UnappliedEntries;
-import com.nivaro.velocity.raft.log.EntryType;
-import com.nivaro.velocity.raft.log.LogEntry;
 import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.raft.log.RaftLog;
 import com.nivaro.velocity.raft.log.RecoveredLog;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.raft.message.Message;
-import com.nivaro.velocity.raft.message.Message.Acknowledgement;
-import com.nivaro.velocity.raft.message.Message.Append;
-import com.nivaro.velocity.raft.message.Message.CertificateRequest;
 import com.nivaro.velocity.raft.message.Message.CertificateResponse;
-import com.nivaro.velocity.raft.message.Message.CopyRequest;
-import com.nivaro.velocity.raft.message.Message.CopyResponse;
-import com.nivaro.velocity.raft.message.Message.EpochNotice;
-import com.nivaro.velocity.raft.message.Message.GenerationRequest;
-import com.nivaro.velocity.raft.message.Message.GenerationResponse;
-import com.nivaro.velocity.raft.message.Message.RepairGrant;
-import com.nivaro.velocity.raft.message.Message.RepairRequest;
-import com.nivaro.velocity.raft.message.Message.VerifyRequest;
-import com.nivaro.velocity.raft.message.Message.VerifyResponse;
-import com.nivaro.velocity.raft.message.Message.Vote;
-import com.nivaro.velocity.raft.message.Message.VoteRequest;
 import com.nivaro.velocity.raft.quorum.Configuration;
 import com.nivaro.velocity.raft.quorum.Membership;
-import com.nivaro.velocity.raft.role.Election;
 import com.nivaro.velocity.raft.role.FollowerRole;
-import com.nivaro.velocity.raft.role.Handover;
 import com.nivaro.velocity.raft.role.OwnerRole;
-import com.nivaro.velocity.raft.role.Role;
+import com.nivaro.velocity.raft.role.Roles;
 import com.nivaro.velocity.raft.verification.CheckpointRepair;
-import com.nivaro.velocity.raft.verification.DiskConfirmation;
-import com.nivaro.velocity.raft.verification.GenerationExchange;
-import com.nivaro.velocity.raft.verification.LogCopy;
-import com.nivaro.velocity.raft.verification.RebootCertificates;
 import com.nivaro.velocity.raft.verification.Suspension;
-import com.nivaro.velocity.raft.verification.Verification;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -58,25 +35,20 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RaftReplica {
     /** The bytes at the start of each payload that belong to this module. */
-    public static final int PAYLOAD_HEADER_BYTES = 1;
+    public static final int PAYLOAD_HEADER_BYTES = UnappliedEntries.PAYLOAD_HEADER_BYTES;
 
     /** The value of {@link #getFreshInstantNanos} before any round is confirmed. */
     public static final long NEVER = FreshnessRounds.NEVER;
 
     private final ReplicaContext context;
     private final RaftLog log;
-    private final Election election;
-    private final Handover handover;
-    private final GenerationExchange generations;
-    private final DiskConfirmation confirmation;
-    private final Verification verification;
-    private final LogCopy logCopy;
-    private final RebootCertificates certificates;
+    private final Roles roles;
+    private final ReplicaVerifier verifier;
     private final CheckpointRepair repair;
+    private final MessageDispatcher dispatcher;
+    private final ReplicaDescriptions descriptions;
     private final UnappliedEntries unappliedEntries;
     private @Nullable Suspension suspension;
-    private Role role;
-    private long lastApplyNanos;
     private long deadlineNanos;
 
     /** Creates a replica whose state is at {@code checkpoint}. Each start needs a new {@code randomSeed}. */
@@ -93,16 +65,12 @@ public final class RaftReplica {
         context = new ReplicaContext(
                 nodeId, membership, checkpoint, recoveredLog, storage, host, options, randomSeed, nowNanos);
         log = context.log;
-        election = new Election(context);
-        handover = new Handover(context);
-        generations = new GenerationExchange(context);
-        confirmation = new DiskConfirmation(context, generations);
-        verification = new Verification(context, generations, confirmation);
-        logCopy = new LogCopy(context);
-        certificates = new RebootCertificates(context);
+        roles = new Roles(context);
+        verifier = new ReplicaVerifier(context, roles);
         repair = new CheckpointRepair(context);
+        dispatcher = new MessageDispatcher(context, roles, verifier, repair);
+        descriptions = new ReplicaDescriptions(context, roles, verifier.verification);
         unappliedEntries = new UnappliedEntries(context);
-        role = new FollowerRole(context);
     }
 
     /** Handles a peer's message. A {@link MalformedDataException} leaves the replica unchanged. */
@@ -118,49 +86,7 @@ public final class RaftReplica {
             }
             return;
         }
-        if ((message instanceof VoteRequest || message instanceof Vote) && !generations.hasCompared(fromNodeId)) {
-            generations.requestComparison(fromNodeId);
-            return;
-        }
-        if (message.epoch() > getEpoch()) {
-            boolean isFenced = isOwner() && message instanceof VerifyRequest;
-            appendStepDownEntry();
-            context.saveHardState(context.getHardState().withEpoch(message.epoch()));
-            becomeFollower();
-            if (isFenced) {
-                election.expireTimeout();
-            }
-        }
-        boolean isCurrent = message.epoch() == getEpoch();
-        switch (message) {
-            case Append append when isCurrent -> receiveAppend(fromNodeId, append);
-            case Acknowledgement acknowledgement -> {
-                if (isCurrent && role instanceof OwnerRole owner) {
-                    owner.receiveAcknowledgement(fromNodeId, acknowledgement);
-                }
-            }
-            case VoteRequest request when isCurrent -> election.receiveVoteRequest(fromNodeId, request);
-            case Vote vote when isCurrent -> election.receiveVote(fromNodeId, vote);
-            case Append _, VoteRequest _ -> context.send(fromNodeId, new EpochNotice(getEpoch()));
-            case RepairRequest request -> {
-                if (role instanceof OwnerRole owner && owner.canSpareFollower(fromNodeId)) {
-                    repair.grantRepair(fromNodeId, request);
-                }
-            }
-            case RepairGrant grant when isCurrent -> repair.receiveGrant(fromNodeId, grant);
-            case Vote _, EpochNotice _, CertificateResponse _, RepairGrant _ -> {}
-            case CertificateRequest request -> certificates.issueCertificate(fromNodeId, request.incarnation());
-            case VerifyRequest request -> answerNonce(fromNodeId, request);
-            case VerifyResponse response -> verification.receiveResponse(fromNodeId, response);
-            case GenerationRequest request -> restartIfOld(generations.receiveRequest(fromNodeId, request));
-            case GenerationResponse response -> restartIfOld(generations.receiveResponse(fromNodeId, response));
-            case CopyRequest request -> logCopy.receiveRequest(fromNodeId, request);
-            case CopyResponse response -> {
-                if (isCopyingLog() && logCopy.receiveResponse(fromNodeId, response)) {
-                    forgetMatch();
-                }
-            }
-        }
+        dispatcher.receiveMessage(fromNodeId, message);
     }
 
     /** Reports that every {@link LogStorage} write up to {@code sequence} is durable. */
@@ -173,10 +99,10 @@ public final class RaftReplica {
 
     /** Reports a reset connection. If the peer is the owner, a PreVote starts without waiting for the timeout. */
     public void onPeerDisconnected(int nodeId, long nowNanos) {
-        generations.forgetPeer(nodeId);
+        verifier.generations.forgetPeer(nodeId);
         if (nodeId == getOwnerNodeId() && !isOwner()) {
             beginInput(nowNanos);
-            election.expireTimeout();
+            roles.election.expireTimeout();
         }
     }
 
@@ -186,10 +112,10 @@ public final class RaftReplica {
             return;
         }
         context.advanceTime(nowNanos);
-        if (role instanceof OwnerRole owner) {
+        if (roles.getCurrent() instanceof OwnerRole owner) {
             owner.advanceCommitIndex();
             owner.sendAppends();
-        } else if (role instanceof FollowerRole follower && getOwnerNodeId() != NO_NODE) {
+        } else if (roles.getCurrent() instanceof FollowerRole follower && getOwnerNodeId() != NO_NODE) {
             follower.sendAcknowledgement(getOwnerNodeId());
         }
     }
@@ -201,7 +127,7 @@ public final class RaftReplica {
     public void suspectOwner(long nowNanos) {
         if (getOwnerNodeId() != NO_NODE && !isOwner()) {
             beginInput(nowNanos);
-            election.suspectOwner();
+            roles.election.suspectOwner();
         }
     }
 
@@ -220,33 +146,29 @@ public final class RaftReplica {
             suspension.poll();
             return deadlineNanos;
         }
-        if (!context.isVerified) {
-            pollVerification();
-        }
-        generations.poll();
-        confirmation.poll();
-        pollRole();
-        role.advanceCommitIndex();
-        applyCommittedEntries();
-        if (role instanceof OwnerRole owner) {
+        verifier.poll();
+        lowerDeadline(roles.poll());
+        roles.getCurrent().advanceCommitIndex();
+        unappliedEntries.applyEntries(repair.holdsGrant());
+        if (roles.getCurrent() instanceof OwnerRole owner) {
             lowerDeadline(owner.sendAppends());
-        } else if (role instanceof FollowerRole follower && getOwnerNodeId() != NO_NODE) {
+        } else if (roles.getCurrent() instanceof FollowerRole follower && getOwnerNodeId() != NO_NODE) {
             follower.sendAcknowledgement(getOwnerNodeId());
             repair.poll();
         }
-        if (getOwnerNodeId() != NO_NODE && !hasDiverged()) {
+        if (getOwnerNodeId() != NO_NODE && !roles.hasDiverged()) {
             lowerDeadline(context.rounds.getDeadlineNanos());
         }
         context.rounds.confirmProofs(log.getAppliedIndex());
         context.sendDurableMessages();
-        logCopy.answerRequests();
+        verifier.logCopy.answerRequests();
         context.checkpoints.releaseEntries();
         return context.isPollRequested ? nowNanos : Math.max(nowNanos, deadlineNanos);
     }
 
     /** Returns whether this replica is the owner, has applied every entry of earlier epochs, and is not handing over. */
     public boolean canPropose() {
-        return role instanceof OwnerRole owner && owner.canPropose();
+        return roles.getCurrent() instanceof OwnerRole owner && owner.canPropose();
     }
 
     /**
@@ -258,7 +180,7 @@ public final class RaftReplica {
             throw new IllegalStateException(
                     "cannot propose as role=%s in epoch=%s".formatted(getRoleName(), getEpoch()));
         }
-        appendCommands(payload);
+        roles.appendCommands(payload);
         context.requestPoll();
         return log.getLastIndex();
     }
@@ -284,7 +206,7 @@ public final class RaftReplica {
     }
 
     public boolean isOwner() {
-        return role instanceof OwnerRole;
+        return roles.isOwner();
     }
 
     /** Returns whether this replica is a healthy voter that follows a known owner, while the voters are not changing. */
@@ -297,7 +219,7 @@ public final class RaftReplica {
 
     /** Returns whether this replica is a healthy follower that is in contact with its owner and keeps up with it. */
     public boolean isCurrentFollower(long nowNanos) {
-        return role instanceof FollowerRole follower
+        return roles.getCurrent() instanceof FollowerRole follower
                 && isHealthyFollower()
                 && follower.isQuorumWithOwner()
                 && getFreshInstantNanos() > nowNanos - 2 * context.options.heartbeatNanos();
@@ -318,52 +240,17 @@ public final class RaftReplica {
 
     /** Returns {@code owner}, {@code follower}, {@code candidate}, {@code learner} or {@code unverified}. */
     public String getRoleName() {
-        if (context.getOwnMask() == 0) {
-            return "learner";
-        }
-        if (!context.isVerified) {
-            return "unverified";
-        }
-        if (isOwner()) {
-            return "owner";
-        }
-        return election.isCampaigning() && getOwnerNodeId() == NO_NODE ? "candidate" : "follower";
+        return descriptions.getRoleName();
     }
 
     /** Returns what an operator should know or do, or an empty string. */
     public String getProblem() {
-        if (hasDiverged()) {
-            return "this replica holds entries that were given up by `velocity node accept-data-loss`; "
-                    + "stop the node, empty its data directory and start it again";
-        }
-        if (suspension != null) {
-            return "the node is stopping";
-        }
-        if (context.discardGuard.isSaving()) {
-            return "saving entries that `velocity node accept-data-loss` may have given up";
-        }
-        if (context.checkpoints.isFetching()) {
-            return "copying a checkpoint from another replica";
-        }
-        if (!context.isVerified) {
-            return verification.describeProblem();
-        }
-        if (context.writes.isStalled()) {
-            return "a log write has waited more than %s ms for fsync"
-                    .formatted(context.options.diskTimeoutNanos() / 1_000_000);
-        }
-        if (context.host.hasDamagedCheckpoint()) {
-            return "the checkpoint is damaged; it is copied again once both other replicas are current and one is intact";
-        }
-        if (role instanceof OwnerRole owner) {
-            return owner.describeMembershipChange();
-        }
-        return getOwnerNodeId() == NO_NODE ? "no owner: waiting for a majority of verified replicas" : "";
+        return descriptions.getProblem(suspension != null);
     }
 
     /** Returns whether this replica can catch up only from a checkpoint that its owner could not load. */
     public boolean needsUnloadableCheckpoint() {
-        return role instanceof FollowerRole follower && follower.needsUnloadableCheckpoint();
+        return roles.getCurrent() instanceof FollowerRole follower && follower.needsUnloadableCheckpoint();
     }
 
     public long getAppliedIndex() {
@@ -405,11 +292,10 @@ public final class RaftReplica {
         beginInput(nowNanos);
         context.checkpoints.finishFetch(context.activeNanos);
         if (point.epoch() > getEpoch()) {
-            context.saveHardState(context.getHardState().withEpoch(point.epoch()));
-            becomeFollower();
+            roles.adoptEpoch(point.epoch());
         }
         log.installCheckpoint(point);
-        forgetMatch();
+        roles.forgetMatch();
         context.checkpoints.onCheckpointDurable(point.index());
     }
 
@@ -429,7 +315,7 @@ public final class RaftReplica {
                 context.host.onCheckpointNeeded();
             }
             context.setMembership(membership);
-            if (role instanceof OwnerRole owner) {
+            if (roles.getCurrent() instanceof OwnerRole owner) {
                 owner.updateFollowers();
             }
             context.requestPoll();
@@ -462,7 +348,7 @@ public final class RaftReplica {
     public boolean prepareReboot() {
         int peerId = Suspension.findPeer(context);
         if (peerId != NO_NODE) {
-            becomeFollower();
+            roles.becomeFollower();
             suspension = new Suspension(context, peerId);
             context.requestPoll();
         }
@@ -471,25 +357,25 @@ public final class RaftReplica {
 
     /** On the owner, makes the later freshness rounds of all replicas cover every entry that it has proposed. */
     public void setReadBarrier() {
-        if (role instanceof OwnerRole owner) {
+        if (roles.getCurrent() instanceof OwnerRole owner) {
             owner.setReadBarrier();
         }
     }
 
     /** Reports an epoch that the group once had. Accepted data loss skips it, even if no disk remembers it. */
     public void recordReachedEpoch(long epoch) {
-        verification.recordReachedEpoch(epoch);
+        verifier.verification.recordReachedEpoch(epoch);
     }
 
     /** The operator's command: verification proceeds although disks are lost, and without {@code givenUpNodeIds}. */
     public void acceptDataLoss(Set<Integer> givenUpNodeIds) {
-        verification.acceptDataLoss(givenUpNodeIds);
+        verifier.verification.acceptDataLoss(givenUpNodeIds);
         context.requestPoll();
     }
 
     /** The operator's command: the disk of this start was not restored from a snapshot. */
     public void confirmDisk() {
-        confirmation.confirmDisk();
+        verifier.confirmation.confirmDisk();
         context.requestPoll();
     }
 
@@ -504,134 +390,5 @@ public final class RaftReplica {
 
     private void lowerDeadline(long candidateNanos) {
         deadlineNanos = Math.min(deadlineNanos, candidateNanos);
-    }
-
-    private void appendCommands(byte[] payload) {
-        payload[0] = EntryType.COMMANDS;
-        log.append(new LogEntry(log.getLastIndex() + 1, getEpoch(), payload));
-    }
-
-    private void appendStepDownEntry() {
-        byte[] payload = isOwner() ? context.host.createStepDownEntry() : null;
-        if (payload != null) {
-            appendCommands(payload);
-        }
-    }
-
-    private void becomeFollower() {
-        role = new FollowerRole(context);
-        election.stopCampaign();
-        context.setOwner(NO_NODE);
-    }
-
-    private boolean hasDiverged() {
-        return role instanceof FollowerRole follower && follower.hasDiverged();
-    }
-
-    private void forgetMatch() {
-        if (role instanceof FollowerRole follower) {
-            follower.forgetMatch();
-        }
-    }
-
-    private void receiveAppend(int ownerNodeId, Append append) {
-        if (!(role instanceof FollowerRole follower)) {
-            throw new IllegalStateException(
-                    "nodes %s and %s both own epoch=%s".formatted(context.nodeId, ownerNodeId, getEpoch()));
-        }
-        if (election.freezesLog()) {
-            return;
-        }
-        election.onOwnerContact();
-        context.setOwner(ownerNodeId);
-        follower.receiveAppend(ownerNodeId, append);
-        if (append.hasFlag(Append.CAMPAIGN) && context.canCampaign()) {
-            election.startCampaign();
-            role = new FollowerRole(context);
-        }
-    }
-
-    private void answerNonce(int peerId, VerifyRequest request) {
-        election.excludeVoter(peerId);
-        context.recordNonce(peerId);
-        int flags = (role instanceof OwnerRole owner && owner.receiveNonce(peerId, request.nonce())
-                        ? VerifyResponse.LEARNER
-                        : 0)
-                | (certificates.confirmCertificate(peerId, request) ? VerifyResponse.CERTIFIED : 0);
-        context.sendWhenDurable(peerId, verification.createResponse(peerId, request.nonce(), flags));
-    }
-
-    private void restartIfOld(boolean isDiskOld) {
-        if (isDiskOld) {
-            verification.restartProof();
-            becomeFollower();
-        }
-    }
-
-    private boolean isCopyingLog() {
-        return !context.isVerified && getOwnerNodeId() == NO_NODE;
-    }
-
-    private void pollVerification() {
-        long epochBefore = getEpoch();
-        if (verification.poll()) {
-            context.isVerified = true;
-            context.isMarkerUnconfirmed = false;
-            context.storage.setVerified(true);
-            election.startTimer();
-        } else if (getEpoch() != epochBefore) {
-            becomeFollower();
-        } else if (isCopyingLog()) {
-            logCopy.requestEntries(verification.findCopySource());
-        }
-    }
-
-    private void pollRole() {
-        if (role instanceof OwnerRole owner && !owner.hasQuorum()) {
-            appendStepDownEntry();
-            becomeFollower();
-            election.expireTimeout();
-        }
-        if (isOwner()) {
-            return;
-        }
-        if (!election.hasWon()) {
-            long epochBefore = getEpoch();
-            lowerDeadline(context.nowNanos + election.poll());
-            if (getEpoch() != epochBefore) {
-                role = new FollowerRole(context);
-            }
-            return;
-        }
-        election.stopCampaign();
-        role = new OwnerRole(context, handover);
-        context.setOwner(context.nodeId);
-    }
-
-    private void applyCommittedEntries() {
-        RaftOptions.SizeLimits limits = context.options.sizeLimits();
-        boolean isCatchingUp =
-                !isOwner() && getFreshInstantNanos() < context.nowNanos - context.options.electionTimeoutNanos();
-        long remainingBytes =
-                isCatchingUp ? limits.getCatchUpApplyBytes(context.nowNanos - lastApplyNanos) : limits.applyBytes();
-        lastApplyNanos = context.nowNanos;
-        while (log.getAppliedIndex() < log.getCommitIndex()
-                && !context.checkpoints.isFetching()
-                && !repair.holdsGrant()
-                && !context.host.isStateMissing()
-                && !context.host.isApplyBlocked()
-                && unappliedEntries.tryLoadNext()) {
-            if (remainingBytes <= 0) {
-                context.requestPoll();
-                break;
-            }
-            LogEntry entry = log.takeNextToApply();
-            remainingBytes -= entry.payload().length;
-            if (entry.payload()[0] == EntryType.COMMANDS) {
-                context.host.applyEntry(entry.index(), entry.epoch(), entry.payload(), PAYLOAD_HEADER_BYTES);
-            }
-        }
-        log.trimTail(context.checkpoints.getPeerNeededIndex());
-        unappliedEntries.evictExcess();
     }
 }

@@ -1,12 +1,17 @@
 package com.nivaro.velocity.raft.context;
 
+import com.nivaro.velocity.raft.log.EntryType;
+import com.nivaro.velocity.raft.log.LogEntry;
 import com.nivaro.velocity.raft.log.RaftLog;
 
 /**
- * Bounds the memory of the entries that a replica has yet to apply. Durable ones beyond the bound leave memory, and are
+ * Applies the committed entries, and bounds the memory of those that wait. Durable ones beyond the bound leave memory, and are
  * read again in the background when their turn comes.
  */
 public final class UnappliedEntries {
+    /** The {@link EntryType} precedes the commands. */
+    public static final int PAYLOAD_HEADER_BYTES = 1;
+
     /** One per election timeout. The next start finds the damage, and the replica then catches up from its peers. */
     private static final int MAX_FAILURE_COUNT = 50;
 
@@ -15,18 +20,43 @@ public final class UnappliedEntries {
     private boolean isReading;
     private int failureCount;
     private long nextReadNanos;
+    private long lastApplyNanos;
 
     public UnappliedEntries(ReplicaContext context) {
         this.context = context;
         log = context.log;
     }
 
-    public void evictExcess() {
-        log.evictUnappliedEntries(context.options.sizeLimits().getMaxResidentBytes());
+    /** Applies as many committed entries as one poll may, or none if {@code isHeld}. */
+    public void applyEntries(boolean isHeld) {
+        RaftOptions.SizeLimits limits = context.options.sizeLimits();
+        boolean isCatchingUp = context.getOwnerNodeId() != context.nodeId
+                && context.rounds.getFreshInstantNanos() < context.nowNanos - context.options.electionTimeoutNanos();
+        long remainingBytes =
+                isCatchingUp ? limits.getCatchUpApplyBytes(context.nowNanos - lastApplyNanos) : limits.applyBytes();
+        lastApplyNanos = context.nowNanos;
+        while (log.getAppliedIndex() < log.getCommitIndex()
+                && !context.checkpoints.isFetching()
+                && !isHeld
+                && !context.host.isStateMissing()
+                && !context.host.isApplyBlocked()
+                && tryLoadNext()) {
+            if (remainingBytes <= 0) {
+                context.requestPoll();
+                break;
+            }
+            LogEntry entry = log.takeNextToApply();
+            remainingBytes -= entry.payload().length;
+            if (entry.payload()[0] == EntryType.COMMANDS) {
+                context.host.applyEntry(entry.index(), entry.epoch(), entry.payload(), PAYLOAD_HEADER_BYTES);
+            }
+        }
+        log.trimTail(context.checkpoints.getPeerNeededIndex());
+        log.evictUnappliedEntries(limits.getMaxResidentBytes());
     }
 
     /** Returns whether the next committed entry is in memory, and otherwise starts to read it. */
-    public boolean tryLoadNext() {
+    private boolean tryLoadNext() {
         long index = log.getAppliedIndex() + 1;
         if (log.isResident(index)) {
             failureCount = 0;
