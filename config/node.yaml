@@ -55,7 +55,7 @@ audit_log: /var/log/velocity/audit.jsonl
 # Threads that own partitions; the default is five eighths of the CPUs.
 #shard_count: 4
 
-# Shortens the latency tail. Turn it on when the node has the machine to itself, with shard_count + 2 CPUs or more.
+# Shortens the latency tail. Turn it on when the node has the machine to itself, with more CPUs than shard_count.
 #pin_threads: true
 
 # How much log is kept for a node that lags. Beyond it, that node copies checkpoints.

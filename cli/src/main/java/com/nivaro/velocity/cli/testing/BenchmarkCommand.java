@@ -221,7 +221,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
         if (exitCode != 0) {
             throw new IllegalStateException("benchmarks/preload-windows failed with exitCode=" + exitCode);
         }
-        cluster.startCluster(ClusterSettings.DEFAULTS);
+        cluster.startCluster(ClusterSettings.DEFAULTS, nodeSettings);
     }
 
     private List<Workload> loadWorkloads() {
@@ -270,7 +270,8 @@ public final class BenchmarkCommand implements Callable<Integer> {
                         plan.shardCount(),
                         plan.partitionCount(),
                         (plan.usesTls() ? ", TLS" : "") + (plan.usesAuthentication() ? ", authentication" : ""),
-                        (pollsIdleCpus ? ", idle polling" : "")
+                        (plan.pinsThreads() && !nodeSettings.containsKey("pin_threads") ? ", pin_threads" : "")
+                                + (pollsIdleCpus ? ", idle polling" : "")
                                 + (nodeCheckout == null ? "" : ", from " + nodeCheckout)
                                 + (nodeSettings.isEmpty() ? "" : ", with " + nodeSettings));
     }

@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
 public final class ThreadPinner {
     private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPinner.class);
 
-    /** Checkpoints, merges and the collector together need more than one CPU at high rates. */
-    private static final int MIN_OTHER_CPU_COUNT = 2;
+    /** Checkpoints, merges and the collector need two CPUs at high rates, so the log writer gets only a third one. */
+    private static final int BACKGROUND_CPU_COUNT = 2;
 
     private static final int MASK_WORD_COUNT = 16;
     private static final int CALLING_THREAD = 0;
@@ -60,9 +60,9 @@ public final class ThreadPinner {
         long[] mask = new long[MASK_WORD_COUNT];
         callWithMask(findFunction("sched_getaffinity", AFFINITY_DESCRIPTOR), CALLING_THREAD, mask);
         cpus = BitSet.valueOf(mask).stream().toArray();
-        if (cpus.length < shardCount + MIN_OTHER_CPU_COUNT) {
+        if (cpus.length <= shardCount) {
             throw new IllegalArgumentException("pin_threads with shard_count=%s needs %s CPUs, but the process has %s"
-                    .formatted(shardCount, shardCount + MIN_OTHER_CPU_COUNT, cpus.length));
+                    .formatted(shardCount, shardCount + 1, cpus.length));
         }
     }
 
@@ -93,7 +93,7 @@ public final class ThreadPinner {
 
     private BitSet selectCpus(String threadName) {
         BitSet selected = new BitSet();
-        boolean hasWriterCpu = cpus.length > shardCount + MIN_OTHER_CPU_COUNT;
+        boolean hasWriterCpu = cpus.length > shardCount + BACKGROUND_CPU_COUNT;
         Matcher shard = SHARD_NAME.matcher(threadName);
         if (shard.matches()) {
             selected.set(cpus[Integer.parseInt(shard.group(1))]);

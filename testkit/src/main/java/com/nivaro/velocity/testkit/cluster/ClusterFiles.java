@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +99,16 @@ record ClusterFiles(Path directory) {
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
+    }
+
+    /** A node refuses a boolean in quotes, so {@code true} and {@code false} are not written as text. */
+    void addSettings(LocalNode node, Map<String, String> settings) {
+        editNodeConfig(node, config -> settings.forEach((name, value) -> {
+            switch (value) {
+                case "true", "false" -> config.put(name, Boolean.parseBoolean(value));
+                default -> config.put(name, value);
+            }
+        }));
     }
 
     /** Writes the settings that follow from {@code state}, and keeps any others that the file has. */

@@ -121,8 +121,8 @@ public record ClusterPlan(
                 .orElseThrow();
     }
 
-    /** Returns whether each node has enough CPUs of its own for {@code pin_threads}. */
-    boolean pinsThreads() {
+    /** Returns whether each node has CPUs of its own for {@code pin_threads}, with two for its other threads. */
+    public boolean pinsThreads() {
         return cpusPerNode >= shardCount + 2;
     }
 

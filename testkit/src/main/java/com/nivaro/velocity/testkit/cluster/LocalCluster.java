@@ -67,7 +67,7 @@ public final class LocalCluster {
         files.runLocked(() -> {
             prepareCluster(settings);
             for (LocalNode node : getNodes()) {
-                files.editNodeConfig(node, config -> nodeSettings.forEach(config::put));
+                files.addSettings(node, nodeSettings);
                 launcher.launchUnlessRunning(node.id());
             }
         });
