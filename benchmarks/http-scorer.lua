@@ -52,3 +52,8 @@ function request()
         math.random(100, 10000), channel)
     return string.format(HEAD, #body, body)
 end
+
+-- The last line has the calls, the failed ones among them, and the median and p99 in milliseconds.
+function done(summary, latency)
+    print(summary.requests, summary.errors.status, latency:percentile(50) / 1000, latency:percentile(99) / 1000)
+end

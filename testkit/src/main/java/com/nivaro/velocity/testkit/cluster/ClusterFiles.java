@@ -103,12 +103,14 @@ record ClusterFiles(Path directory) {
 
     /** A node refuses a boolean in quotes, so {@code true} and {@code false} are not written as text. */
     void addSettings(LocalNode node, Map<String, String> settings) {
-        editNodeConfig(node, config -> settings.forEach((name, value) -> {
-            switch (value) {
-                case "true", "false" -> config.put(name, Boolean.parseBoolean(value));
-                default -> config.put(name, value);
-            }
-        }));
+        editNodeConfig(
+                node,
+                config -> settings.forEach((name, value) -> {
+                    switch (value) {
+                        case "true", "false" -> config.put(name, Boolean.parseBoolean(value));
+                        default -> config.put(name, value);
+                    }
+                }));
     }
 
     /** Writes the settings that follow from {@code state}, and keeps any others that the file has. */
