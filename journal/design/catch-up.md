@@ -57,13 +57,31 @@ They record restarts only from feature level 3, which also guarantees that no se
 The sender lists the index, the dictionaries and the other records first, and the segments of events last, oldest first. The index treats a segment that the manifest lacks as expired.
 So the verified part of an interrupted copy is a valid store, and another sender can complete it by records. That pays only when more than half has arrived.
 
+Completing less than half was rejected again by the measured costs: records take 20 times the CPU time of files per byte, so completing the second half already takes longer than copying all files.
+A node copies few partitions at a time, so a lost source costs it less than half of each of those.
+
 Before that, the receiver returns to the same source for as long as the copy has run, which costs at most twice the better choice. A verified file has a marker, and is not read again.
 
 ## What it costs
 
-- A replica keeps its own old records, so a divergence in the last 5 s before its outage, which no comparison has seen, is no longer overwritten by the copy. A quarantined or damaged replica still copies files.
+- A replica keeps its own old records, so the sender must [confirm them](#confirming-the-base). A quarantined or damaged replica copies files.
 - Each catch-up seals the open segments, and copies the open dictionaries within the receiver's disk, because its own store may append to them again after a failed attempt.
 - Backups still depend on their source.
+
+## Confirming the base
+
+A replica adopts the sender's digest with its checkpoint. In the first version, a divergence between the last comparison and the replica's checkpoint so survived the catch-up, and no later comparison could find it.
+The same held for a partial copy from a sender that was outvoted afterwards. `CatchUpDivergenceTest` shows the first case.
+
+| Option | Verdict |
+|---|---|
+| Compare the records since the last comparison | Only first versions of events have an offset, so the range cannot be found in the other records |
+| Commit a checkpoint only once a peer has confirmed it | A replica that is cut off or behind could not free its memory, or would lose its base |
+| Keep the last confirmed checkpoint too | Expired and merged files would stay, and each catch-up would copy one more interval |
+| **Each replica stores its digest after every entry, and the sender looks the base's up (chosen)** | 8 bytes per entry and one fsync per checkpoint. By calculation, that is 0.6 bytes per event at 250,000/s with 48 partitions |
+
+The values need no positions, because a match of 64 bits is the proof. A replica keeps the last 2 to 4 MiB, and while a peer misses the comparisons also those from when that began, so the outage may have any length.
+A sender that has itself copied a checkpoint since then cannot confirm the base, and the receiver copies files.
 
 ## Later changes
 

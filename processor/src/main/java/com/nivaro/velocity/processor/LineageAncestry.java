@@ -37,6 +37,13 @@ public record LineageAncestry(Schema schema, int partition, int partitionCount) 
         }
     }
 
+    @Override
+    public long getDigest(byte[] metadata) {
+        try (PartitionState state = restoreState(metadata)) {
+            return state.getDigest().getValue();
+        }
+    }
+
     private PartitionState restoreState(byte[] metadata) {
         return new PartitionState(schema, partition, partitionCount, 0, metadata);
     }

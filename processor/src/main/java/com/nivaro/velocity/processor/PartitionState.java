@@ -171,6 +171,7 @@ public final class PartitionState implements AutoCloseable {
     /** Applies the committed entry that fills {@code payload} from {@code offset}. */
     public void applyEntry(long epoch, byte[] payload, int offset, @Nullable AnswerSink sink) {
         Schema previous = getSchema();
+        components.digest().extendTrail();
         applier.applyEntry(epoch, payload, offset, sink);
         if (getSchema().getRevision() != previous.getRevision()) {
             validator = new RequestValidator(metadata.partition(), metadata.partitionCount(), components);
@@ -382,7 +383,8 @@ public final class PartitionState implements AutoCloseable {
                 windowExpiryTime,
                 components.windows().beginCheckpoint(getLogTime()),
                 metadata.captureState(components),
-                EventExpiry.create(components));
+                EventExpiry.create(components),
+                components.digest().takeTrail());
     }
 
     /** Frees the frozen records and window inputs, once the storage has them. */

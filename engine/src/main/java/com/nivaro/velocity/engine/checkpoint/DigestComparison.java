@@ -113,6 +113,7 @@ public final class DigestComparison {
         quarantineNanos = nowNanos;
         nextVerificationNanos = nowNanos;
         digest.setWritesProbes(true);
+        digest.setHasAbsentPeer(true);
     }
 
     public void receiveSample(int fromNodeId, ByteReader body, long nowNanos) {
@@ -182,6 +183,7 @@ public final class DigestComparison {
     void poll(long nowNanos) {
         hasServed |= findQuarantineReason(nowNanos) == null;
         if (hasNewSample()) {
+            digest.setHasAbsentPeer(hasAbsentPeer());
             ownSample = new Sample(digest.getSampleOffset(), digest.getSampleValue());
             isSampleComplete = digest.hasSampledAllWindows(listOtherVoterIds());
             nextSendNanos = nowNanos;
@@ -229,6 +231,13 @@ public final class DigestComparison {
                     .writeBytes(digest.encodeProbes());
             context.messenger().endMessage();
         }
+    }
+
+    /** Returns whether a voter has not reported {@link #ownSample} or a later one. That holds after a start. */
+    private boolean hasAbsentPeer() {
+        return listOtherVoterIds().stream()
+                .map(votesByNodeId::get)
+                .anyMatch(vote -> vote == null || vote.sample().offset() < ownSample.offset());
     }
 
     private List<Integer> listOtherVoterIds() {

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class StateDigest {
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
+    /** Only a replica whose checkpoints are behind reaches this size. Its trail then lacks the later values. */
+    private static final int MAX_TRAIL_BYTES = 8 << 20;
+
     private final CRC32C recordChecksum = new CRC32C();
     private final CRC32C inputChecksum = new CRC32C();
     private final Map<Integer, byte[]> peerProbesByNodeId = new TreeMap<>();
@@ -39,6 +42,10 @@ public final class StateDigest {
 
     private long intervalRecordHash;
     private long sampleRecordHash;
+
+    private ByteWriter trail = new ByteWriter();
+    private long lastTrailValue;
+    private boolean hasAbsentPeer;
 
     /** The window tables, whose memory differs between replicas. */
     public interface WindowAccess {
@@ -150,6 +157,31 @@ public final class StateDigest {
         if (isStarted && checksums != 0) {
             mixValue(checksums);
         }
+    }
+
+    public long getValue() {
+        return value;
+    }
+
+    /** Adds the present value to the next {@link #takeTrail}. Call it between every two entries. */
+    public void extendTrail() {
+        if (value != lastTrailValue && trail.getSize() < MAX_TRAIL_BYTES) {
+            lastTrailValue = value;
+            trail.writeLong(value);
+        }
+    }
+
+    /** See {@link DigestTrail#hasAbsentPeer}. */
+    public void setHasAbsentPeer(boolean isAbsent) {
+        hasAbsentPeer = isAbsent;
+    }
+
+    /** Returns the values since the last call, or since the restored checkpoint. */
+    public DigestTrail takeTrail() {
+        extendTrail();
+        byte[] values = trail.toByteArray();
+        trail = new ByteWriter();
+        return new DigestTrail(values, hasAbsentPeer);
     }
 
     public void mixValue(long input) {

@@ -14,6 +14,11 @@ public interface CheckpointAncestry {
         return isContinuation(older, older);
     }
 
+    /** Returns the value of the {@code StateDigest} in {@code metadata}, for which {@link #canBeContinued} holds. */
+    default long getDigest(byte[] metadata) {
+        return 0;
+    }
+
     /** Returns the retention of each stream by its id, or {@link Long#MAX_VALUE}. An absent stream has none. */
     default List<Long> listRetentionMillis(byte[] metadata) {
         return List.of();

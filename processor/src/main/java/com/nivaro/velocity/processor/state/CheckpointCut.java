@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.state;
 
+import com.nivaro.velocity.processor.format.DigestTrail;
 import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.record.RecordGeneration;
 import java.util.List;
@@ -23,7 +24,19 @@ public record CheckpointCut(
         long windowExpiryTime,
         long logTime,
         Supplier<byte[]> metadataEncoder,
-        RecordExpiry recordExpiry) {
+        RecordExpiry recordExpiry,
+        DigestTrail digestTrail) {
+    /** Creates a cut of a partition whose digest stays 0. */
+    public CheckpointCut(
+            RecordGeneration records,
+            List<byte[]> windowChunks,
+            long windowExpiryTime,
+            long logTime,
+            Supplier<byte[]> metadataEncoder,
+            RecordExpiry recordExpiry) {
+        this(records, windowChunks, windowExpiryTime, logTime, metadataEncoder, recordExpiry, DigestTrail.EMPTY);
+    }
+
     /** Creates a cut whose records never expire. */
     public CheckpointCut(
             RecordGeneration records,

@@ -86,12 +86,25 @@ final class RealCheckpointStore implements CheckpointStore {
 
     @Override
     public boolean tryCopyFrom(CheckpointStore source, ReceiveOptions options) {
-        SimulatedStore sender = ((RealCheckpointStore) source).opened;
+        var sourceStore = (RealCheckpointStore) source;
+        SimulatedStore sender = sourceStore.opened;
         boolean isCut = random.nextInt(8) == 0;
         long maxByteCount = isCut ? random.nextInt(30_000) : Long.MAX_VALUE;
-        return sender != null
+        boolean isCopied = sender != null
                 && tryUpdate(
                         "transfers", isCut, _ -> getOpened().receiveCheckpoint(sender, options, maxByteCount) != null);
+        if (isCopied && !fileSystem.hasCrashed() && hasOwnIndexFile(sourceStore)) {
+            cluster.countEvent("transfers_of_records");
+        }
+        return isCopied;
+    }
+
+    /** An index file has a random name, which a copy of files keeps. */
+    private boolean hasOwnIndexFile(RealCheckpointStore source) {
+        return !source.getOpened()
+                .store()
+                .listFileNames()
+                .containsAll(getOpened().store().listFileNames());
     }
 
     long getRequestedIndex() {

@@ -71,7 +71,10 @@ final class CheckpointReceiver {
             long minimumIndex = base != null && refusalCount < MAX_REFUSAL_COUNT
                     ? Math.max(base.getIndex(), options.minimumIndex())
                     : options.minimumIndex();
-            new TransferRequest(minimumIndex, base == null ? null : base.start(), options.substituteEpoch())
+            long baseDigest = base == null
+                    ? 0
+                    : options.ancestry().getDigest(base.newest().metadata());
+            new TransferRequest(minimumIndex, base == null ? null : base.start(), baseDigest, options.substituteEpoch())
                     .sendRequest(stream);
             List<Offer> offers = receiveOffers(stream);
             refusalCount = offers.isEmpty() ? refusalCount + 1 : 0;
@@ -80,7 +83,10 @@ final class CheckpointReceiver {
             }
             var files = new FileReceiver(partition, incoming, usesBases ? own : null, stream, reserveBytes, pacer);
             TailOffer tail = base == null ? null : TailOffer.receiveOffer(stream);
-            if (base != null && tail != null && prefersRecords(base, tail, files.countHistoryBytes(offers), options)) {
+            if (base != null
+                    && tail != null
+                    && prefersRecords(base, tail, files.countHistoryBytes(offers), options)
+                    && isConfirmed(baseDigest, tail, options.ancestry())) {
                 receiveRecords(base, tail, options.ancestry(), offers, files, stream, pacer);
             } else {
                 RecordReceiver.deleteDirectory(catchUpDirectory, context);
@@ -153,6 +159,18 @@ final class CheckpointReceiver {
                 && options.ancestry()
                         .isContinuation(
                                 base.newest().metadata(), tail.checkpoint().metadata());
+    }
+
+    /** The replica adopts the sender's digest, so no later comparison would find a difference in the records that it keeps. */
+    private boolean isConfirmed(long baseDigest, TailOffer tail, CheckpointAncestry ancestry) {
+        boolean isConfirmed =
+                tail.confirmsBase() || ancestry.getDigest(tail.checkpoint().metadata()) == baseDigest;
+        if (!isConfirmed) {
+            LOGGER.warn(
+                    "Partition {} replaces its records: they differ from the sender's, or the sender no longer has their digest",
+                    partition);
+        }
+        return isConfirmed;
     }
 
     private void receiveRecords(

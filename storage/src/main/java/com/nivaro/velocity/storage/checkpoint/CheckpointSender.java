@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ final class CheckpointSender {
 
     private final int partition;
     private final Predicate<TransferRequest> isSuitableSender;
+    private final LongPredicate hasHadDigest;
     private final DirectoryDeleter deleter;
     private final AtomicReference<@Nullable Pin> pin = new AtomicReference<>();
 
@@ -40,7 +42,12 @@ final class CheckpointSender {
 
     private record Pin(CheckpointSnapshot snapshot, long startNanos) {}
 
-    CheckpointSender(int partition, Predicate<TransferRequest> isSuitableSender, DirectoryDeleter deleter) {
+    CheckpointSender(
+            int partition,
+            Predicate<TransferRequest> isSuitableSender,
+            LongPredicate hasHadDigest,
+            DirectoryDeleter deleter) {
+        this.hasHadDigest = hasHadDigest;
         this.isSuitableSender = isSuitableSender;
         this.partition = partition;
         this.deleter = deleter;
@@ -73,7 +80,7 @@ final class CheckpointSender {
             stream.sendMessage(encodeListing(Offer.listOffers(snapshot)));
             List<TransferFile> requestedFiles = request.tailStart() == null
                     ? receiveRequestedFiles(stream, snapshot)
-                    : offerTail(stream, snapshot, request.tailStart(), pacer);
+                    : offerTail(stream, snapshot, request.tailStart(), request.baseDigest(), pacer);
             for (TransferFile file : requestedFiles) {
                 file.sendContent(stream, snapshot.directory().resolve(file.name()), pacer);
             }
@@ -126,11 +133,12 @@ final class CheckpointSender {
 
     /** Sends the records after {@code start} if the receiver asks for them, and returns the files that it asks for. */
     private List<TransferFile> offerTail(
-            TransferStream stream, CheckpointSnapshot snapshot, TailStart start, Pacer pacer) throws IOException {
+            TransferStream stream, CheckpointSnapshot snapshot, TailStart start, long baseDigest, Pacer pacer)
+            throws IOException {
         Manifest manifest = Manifest.readFrom(snapshot.directory(), partition);
         try (var tail = new SegmentTail(snapshot.directory(), manifest.history().segments(), start)) {
             TailOffer offer = manifest.checkpoint() != null && tail.canBeAppended()
-                    ? new TailOffer(tail.countStoredBytes(), manifest.checkpoint())
+                    ? new TailOffer(tail.countStoredBytes(), hasHadDigest.test(baseDigest), manifest.checkpoint())
                     : null;
             TailOffer.sendOffer(offer, stream);
             List<TransferFile> requestedFiles = receiveRequestedFiles(stream, snapshot);

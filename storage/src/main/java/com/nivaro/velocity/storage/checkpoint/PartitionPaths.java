@@ -12,6 +12,7 @@ import java.util.Set;
 /** The layout of one partition's directory, as given in {@code docs/internals/storage.md}. */
 public record PartitionPaths(Path root) {
     private static final String STORE_PREFIX = "store-";
+    private static final String DIGESTS_PREFIX = "digests-";
     private static final String INCOMING_NAME = "incoming";
     private static final String CATCH_UP_NAME = "catch-up";
     private static final String DAMAGE_MARKER_NAME = "damaged";
@@ -22,6 +23,11 @@ public record PartitionPaths(Path root) {
 
     public Path getIncoming() {
         return root.resolve(INCOMING_NAME);
+    }
+
+    /** A replaced store may have diverged, so its successor starts without digests. */
+    DigestFiles getDigestFiles(long storeNumber) {
+        return new DigestFiles(root.resolve(DIGESTS_PREFIX + storeNumber));
     }
 
     Path getCatchUp() {
@@ -47,7 +53,12 @@ public record PartitionPaths(Path root) {
     /** Deletes what an earlier process left behind, except for the files of an interrupted incoming transfer. */
     public void deleteObsoleteFiles(long storeNumber) throws IOException {
         Set<String> retainedNames = new HashSet<>(Set.of(
-                Manifest.FILE_NAME, STORE_PREFIX + storeNumber, INCOMING_NAME, CATCH_UP_NAME, DAMAGE_MARKER_NAME));
+                Manifest.FILE_NAME,
+                STORE_PREFIX + storeNumber,
+                DIGESTS_PREFIX + storeNumber,
+                INCOMING_NAME,
+                CATCH_UP_NAME,
+                DAMAGE_MARKER_NAME));
         Arrays.stream(ReplicaFlag.values()).map(ReplicaFlagFiles::getFileName).forEach(retainedNames::add);
         Directories.deleteChildrenExcept(root, retainedNames);
     }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -131,6 +132,7 @@ public final class PartitionStore implements CheckpointContent, AutoCloseable {
         files.runUpdate(current -> {
             if (point.index() > files.getManifest().getIndex()) {
                 Manifest next = current.prepareWindows(files.getManifest(), point, cut, writePacer);
+                paths.getDigestFiles(next.storeNumber()).appendTrail(cut.digestTrail());
                 current.history().setLogIndex(point.index());
                 current.history()
                         .appendRecords(
@@ -189,6 +191,11 @@ public final class PartitionStore implements CheckpointContent, AutoCloseable {
             files.getCounters().forEach((name, value) -> counters.merge(name, value, Long::sum));
             counters.merge("dictionary_memory_bytes", current.history().getDictionaryBytes(), Long::sum);
         }
+    }
+
+    /** Returns the names of the files that the last checkpoint lists. Does not block. */
+    public Set<String> listFileNames() {
+        return files.getManifest().listFiles().keySet();
     }
 
     public boolean isClosed() {

@@ -56,7 +56,12 @@ public final class StoreTransfers {
         this.damageRecord = damageRecord;
         this.snapshots = snapshots;
         this.verifier = verifier;
-        sender = new CheckpointSender(partition, this::isSuitableSender, context.fileDeleter()::discardPath);
+        sender = new CheckpointSender(
+                partition,
+                this::isSuitableSender,
+                digest ->
+                        paths.getDigestFiles(files.getManifest().storeNumber()).containsDigest(digest),
+                context.fileDeleter()::discardPath);
         receiver = new CheckpointReceiver(partition, paths, context);
     }
 
@@ -158,7 +163,10 @@ public final class StoreTransfers {
             }
             receiver.recordInstallation();
             damageRecord.clearDamage();
-            Stream.of(paths.getStore(previous.storeNumber()), paths.getDamageMarker())
+            Stream.of(
+                            paths.getStore(previous.storeNumber()),
+                            paths.getDigestFiles(previous.storeNumber()).directory(),
+                            paths.getDamageMarker())
                     .forEach(this::discardQuietly);
             supersededPaths.forEach(this::discardQuietly);
             CheckpointSnapshot pinned = sender.takePinnedSnapshot();

@@ -12,9 +12,11 @@ import org.jspecify.annotations.Nullable;
  * the rest needs the third feature level.
  *
  * @param tailStart the records that the receiver has, or null if it only copies files
+ * @param baseDigest the digest of the checkpoint from which those records come
  * @param substituteEpoch see {@link ReceiveOptions}
  */
-record TransferRequest(long minimumIndex, @Nullable TailStart tailStart, OptionalLong substituteEpoch) {
+record TransferRequest(
+        long minimumIndex, @Nullable TailStart tailStart, long baseDigest, OptionalLong substituteEpoch) {
     /** Version 1 had no content hashes. */
     static final int FILES_VERSION = 2;
 
@@ -31,6 +33,7 @@ record TransferRequest(long minimumIndex, @Nullable TailStart tailStart, Optiona
         return new TransferRequest(
                 in.readVarLong(),
                 isExtended && in.readBoolean() ? TailStart.read(in) : null,
+                isExtended ? in.readLong() : 0,
                 isExtended && in.readBoolean() ? OptionalLong.of(in.readCounter()) : OptionalLong.empty());
     }
 
@@ -43,7 +46,7 @@ record TransferRequest(long minimumIndex, @Nullable TailStart tailStart, Optiona
             if (tailStart != null) {
                 tailStart.write(out);
             }
-            out.writeBoolean(substituteEpoch.isPresent());
+            out.writeLong(baseDigest).writeBoolean(substituteEpoch.isPresent());
             substituteEpoch.ifPresent(out::writeVarLong);
         }
         stream.sendMessage(out.toByteArray());
