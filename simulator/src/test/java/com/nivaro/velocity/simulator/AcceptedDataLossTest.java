@@ -14,6 +14,7 @@ import com.nivaro.velocity.simulator.history.Operation.Bounds;
 import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
 import com.nivaro.velocity.simulator.history.Response;
 import com.nivaro.velocity.simulator.history.Response.Aggregates;
+import com.nivaro.velocity.simulator.history.Response.Appended;
 import com.nivaro.velocity.simulator.history.Response.Refusal;
 import java.util.ArrayList;
 import java.util.List;
@@ -145,6 +146,37 @@ class AcceptedDataLossTest {
 
         assertThat(readCount(true, 1, Bounds.LINEARIZABLE, 1)).isEqualTo(8);
         assertThat(isIncomplete(true, 1)).isFalse();
+    }
+
+    /** The survivor cannot tell its uncommitted entries from acknowledged ones, so it keeps them all. */
+    @Test
+    void keepsTheSurvivorsUncommittedAttemptOfAWriteThatWasAcknowledgedInALaterEpoch() {
+        int partition = LAGGING_NODE_ID - 1;
+        Position committedPosition = appendCharges(partition, 1, 2);
+        assertThat(scenario.getOwnerId(partition)).isEqualTo(LAGGING_NODE_ID);
+        for (int peerId : List.of(1, 2)) {
+            scenario.network.cutLink(peerId, LAGGING_NODE_ID);
+            scenario.network.cutLink(LAGGING_NODE_ID, peerId);
+        }
+        Append resentCharge = createCharge(partition, 1);
+        assertThat(scenario.sendOnce(resentCharge, LAGGING_NODE_ID)).isNotInstanceOf(Appended.class);
+        scenario.runForMillis(300);
+        int ownerId = scenario.getOwnerId(partition);
+        Position lostPosition = ((Appended) scenario.sendOnce(createCharge(partition, 1), ownerId)).position();
+        Appended acknowledgement = (Appended) scenario.sendOnce(resentCharge, ownerId);
+        assertThat(acknowledgement.isDuplicate()).isFalse();
+        Position acknowledgedPosition = acknowledgement.position();
+        assertThat(acknowledgedPosition.offset()).isGreaterThan(lostPosition.offset());
+        loseDisks();
+        acceptDataLoss(1);
+
+        Appended retry = scenario.append(resentCharge);
+        assertThat(retry.isDuplicate()).isTrue();
+        assertThat(retry.original().epoch())
+                .isEqualTo(committedPosition.epoch())
+                .isLessThan(acknowledgedPosition.epoch());
+        assertThat(retry.original().offset()).isGreaterThan(committedPosition.offset());
+        assertThat(readCount(false, partition, Bounds.LINEARIZABLE, 1)).isEqualTo(3);
     }
 
     static LongStream listSeeds() {

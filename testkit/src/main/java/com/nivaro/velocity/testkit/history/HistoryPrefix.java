@@ -1,7 +1,9 @@
 package com.nivaro.velocity.testkit.history;
 
 import com.nivaro.velocity.protocol.Position;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * Checks which writes of a history a cluster has kept through a restore or an accepted data loss: in each partition a
  * prefix, with every write that was acknowledged before the cut. It fills a second history with the same rows, in which
  * the kept writes are acknowledged and the others are unresolved. Thread-safe.
+ *
+ * <p>A replica's log can end in attempts that never committed, and whose repetitions were acknowledged in a later epoch.
+ * Such a write counts as lost at its acknowledged position, and its attempt must follow every kept acknowledged write.
  */
 public final class HistoryPrefix {
     private record Write(WriteTable table, int row) {
@@ -22,14 +27,23 @@ public final class HistoryPrefix {
         }
     }
 
+    private record UncommittedAttempt(Write write, Position position) {}
+
     private final History source;
     private final History copy;
     private final long cutNanos;
+    private final boolean mayKeepUncommittedAttempts;
+    private final List<UncommittedAttempt> uncommittedAttempts = new ArrayList<>();
     private final Map<Integer, Write> lastKeptByPartition = new HashMap<>();
     private final Map<Integer, Write> firstLostByPartition = new HashMap<>();
 
-    /** Adds the first rows of {@code source} to the empty {@code copy}, which also receives the violations. */
-    public HistoryPrefix(History source, History copy, int eventCount, int refundCount, long cutNanos) {
+    /**
+     * Adds the first rows of {@code source} to the empty {@code copy}, which also receives the violations.
+     *
+     * @param mayKeepUncommittedAttempts true after an accepted data loss, and false for a backup, which is committed
+     */
+    public HistoryPrefix(History source, History copy, int eventCount, int refundCount, long cutNanos, boolean mayKeepUncommittedAttempts) {
+        this.mayKeepUncommittedAttempts = mayKeepUncommittedAttempts;
         this.source = source;
         this.copy = copy;
         this.cutNanos = cutNanos;
@@ -75,7 +89,7 @@ public final class HistoryPrefix {
             return;
         }
         recordKept(write, outcome.position());
-        if (refunds.isAcknowledged(row) && !outcome.equals(refunds.getOutcome(row))) {
+        if (refunds.isAcknowledged(row) && !isUncommittedAttempt(write, outcome.position()) && !outcome.equals(refunds.getOutcome(row))) {
             addViolation(
                     ViolationKind.REPLAY_MISMATCH,
                     "%s had %s, but is kept as %s".formatted(write, refunds.getOutcome(row), outcome));
@@ -91,11 +105,28 @@ public final class HistoryPrefix {
                 addViolation(ViolationKind.LOST_EVENT, "%s is lost, but the later %s is kept".formatted(lost, kept));
             }
         });
+        for (UncommittedAttempt attempt : uncommittedAttempts) {
+            Write kept = lastKeptByPartition.get(attempt.position().partition());
+            if (kept != null && kept.getOffset() >= attempt.position().offset()) {
+                addViolation(
+                        ViolationKind.POSITION_CONFLICT,
+                        "%s is kept at %s, which does not follow %s".formatted(attempt.write(), attempt.position(), kept));
+            }
+        }
+    }
+
+    private boolean isUncommittedAttempt(Write write, Position keptPosition) {
+        return mayKeepUncommittedAttempts
+                && keptPosition.partition() == write.table().getPartition(write.row())
+                && keptPosition.epoch() < write.table().getEpoch(write.row());
     }
 
     private synchronized void recordKept(Write write, Position position) {
         if (write.table().isRefused(write.row())) {
             addViolation(ViolationKind.REFUSED_WRITE_APPLIED, "%s is kept at %s".formatted(write, position));
+        } else if (write.table().isAcknowledged(write.row()) && isUncommittedAttempt(write, position)) {
+            recordLoss(write);
+            uncommittedAttempts.add(new UncommittedAttempt(write, position));
         } else if (write.table().isAcknowledged(write.row())) {
             if (!position.equals(write.table().getPosition(write.row()))) {
                 addViolation(ViolationKind.POSITION_CONFLICT, "%s is kept at %s".formatted(write, position));

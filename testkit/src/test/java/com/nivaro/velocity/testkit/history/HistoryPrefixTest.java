@@ -3,6 +3,7 @@ package com.nivaro.velocity.testkit.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Position;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,10 +47,39 @@ class HistoryPrefixTest extends HistoryFixture {
         assertThat(findViolations(0, 1, 2, 3)).containsExactly(ViolationKind.REFUSED_WRITE_APPLIED);
     }
 
-    /** Takes the offset at which each event is kept, or null if it is lost. */
+    @Test
+    void acceptsAnAttemptOfAnEarlierEpochOnlyAfterAcceptedDataLoss() {
+        events.recordAcknowledgement(3, new Position(0, 2, 100), /* repeated= */ false, toNanos(405));
+        assertThat(findViolations(true, 0, 1, null, 5)).isEmpty();
+        assertThat(findViolations(false, 0, 1, null, 5))
+                .containsExactly(ViolationKind.POSITION_CONFLICT, ViolationKind.LOST_EVENT);
+    }
+
+    @Test
+    void reportsAnAttemptOfAnEarlierEpochThatPrecedesAKeptWrite() {
+        events.recordAcknowledgement(3, new Position(0, 2, 100), /* repeated= */ false, toNanos(405));
+        assertThat(findViolations(true, 0, 1, 2, 1)).containsExactly(ViolationKind.POSITION_CONFLICT);
+    }
+
+    @Test
+    void reportsAnAttemptOfAnEarlierEpochIfTheWriteWasAcknowledgedBeforeTheCut() {
+        events.recordAcknowledgement(3, new Position(0, 2, 100), /* repeated= */ false, toNanos(140));
+        assertThat(findViolations(true, 0, 1, 2, 5)).containsExactly(ViolationKind.LOST_EVENT);
+    }
+
+    @Test
+    void reportsAnotherPositionOfTheSameEpochAfterAcceptedDataLoss() {
+        assertThat(findViolations(true, 0, 7, null, null)).containsExactly(ViolationKind.POSITION_CONFLICT);
+    }
+
     private List<ViolationKind> findViolations(@Nullable Integer... keptOffsets) {
+        return findViolations(false, keptOffsets);
+    }
+
+    /** Takes the offset of epoch 1 at which each event is kept, or null if it is lost. */
+    private List<ViolationKind> findViolations(boolean mayKeepUncommittedAttempts, @Nullable Integer... keptOffsets) {
         try (History copy = history.createEmptyCopy()) {
-            HistoryPrefix prefix = new HistoryPrefix(history, copy, keptOffsets.length, 0, toNanos(150));
+            HistoryPrefix prefix = new HistoryPrefix(history, copy, keptOffsets.length, 0, toNanos(150), mayKeepUncommittedAttempts);
             for (int row = 0; row < keptOffsets.length; row++) {
                 Integer offset = keptOffsets[row];
                 StoredEvent stored = offset == null
