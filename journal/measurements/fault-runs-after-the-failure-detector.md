@@ -16,7 +16,22 @@ The files had been copied, and the restored nodes' logs were not kept. Restores 
 
 An event that was acknowledged in epoch 2 was kept at a position of epoch 1, and an event that preceded it in epoch 2 was lost. Both were acknowledged within 1 ms of each other, 70 to 80 ms after they were sent.
 
-This explanation comes from the report and the scenario's code; the nodes' logs were not kept. The scenario kills the later survivor first. If that node owns a partition, its log can end in an entry that no follower has.
-The write is then sent again and acknowledged in the next epoch. After the other two disks are lost and the loss is accepted, the survivor's entry commits. That agrees with the manual, but `HistoryPrefix` assumes that a surviving log holds only committed entries.
+The checker was wrong. The scenario kills the later survivor first. If that node owns a partition, its log can end in an entry that no follower has.
+The write is then sent again and acknowledged in the next epoch. After the other two disks are lost and the loss is accepted, the survivor's entry commits: the survivor cannot tell it from an acknowledged one.
+`HistoryPrefix` assumed that a surviving log holds only committed entries. The failed run's node logs were not kept, but `AcceptedDataLossTest` forces the case and gets the reported pattern.
 
-The checker is unchanged. To settle this, force the case with an owner that is cut off before it is killed. If the explanation holds, the checker must accept such an attempt only after an accepted loss, in an earlier epoch, and behind every kept committed write.
+The checker now accepts such an attempt only after an accepted loss, in an earlier epoch, behind every kept acknowledged write, and for a write that was acknowledged after the cut. The audit of a backup accepts none.
+
+## `no_quorum` after a restore
+
+`ReleasedDataTest` once got `no_quorum` instead of `restore_not_accepted` for the first refund of a restored cluster. It had not recorded the error's text.
+
+| Attempt to reproduce it | Result |
+|---|---|
+| 105 restores with one refund each, at a load of 100 | None |
+| About 49,000 refunds during the handovers after a start | None |
+| The whole process paused, or on one CPU | None |
+| One node at a time stalled for 400 ms | 26 of 5,241 refunds: "its idempotency key may be bound" |
+
+The first guess, a race in the check of bindings, was wrong: the client retries its refusals until the timeout. The last row is [intended](../design/error-promises.md#bindings). A call whose binding step was resent cannot promise that it bound nothing,
+because the delayed attempt may run after the restore is accepted. The test now accepts that one text once, requires `restore_not_accepted` of the repetition, and prints any other error.

@@ -254,7 +254,14 @@ final class ReleasedDataTest {
 
     private void assertRestoredCluster() throws Exception {
         cluster.startAllNodes();
-        assertThat(sendNewRefund().path("code").asString()).isEqualTo("restore_not_accepted");
+        JsonNode refusal = sendNewRefund();
+        // A call whose attempt was resent, as after a stall of a cold node, cannot deny a binding. Its repetition can.
+        if (refusal.path("code").asString().equals("no_quorum")) {
+            assertThat(refusal.path("detail").asString())
+                    .contains("its idempotency key may be bound", "decisions are refused after a restore");
+            refusal = sendNewRefund();
+        }
+        assertThat(refusal.path("code").asString()).as("code of %s", refusal).isEqualTo("restore_not_accepted");
         try (VelocityClient client = cluster.connectClient()) {
             assertThat(client.acceptRestore()).isPresent();
         }

@@ -36,7 +36,8 @@ record DataLossRun(FaultTarget target, LoadRun run) {
         }
         run.stopTraffic();
         run.awaitTrafficEnd();
-        HistoryCut cut = run.createCut(kind == FaultKind.EMPTY_REPLICA_SET ? 0 : replicatedMillis).withUncommittedAttempts();
+        HistoryCut cut = run.createCut(kind == FaultKind.EMPTY_REPLICA_SET ? 0 : replicatedMillis)
+                .withUncommittedAttempts();
         String killedNode = acceptDataLossAndKillNode();
         // If the metadata group has lost the version, a longer schema gives its number another meaning.
         String nextText = target.random().nextBoolean() ? schemaText : DataLossFaults.addAggregates(schemaText);

@@ -42,7 +42,13 @@ public final class HistoryPrefix {
      *
      * @param mayKeepUncommittedAttempts true after an accepted data loss, and false for a backup, which is committed
      */
-    public HistoryPrefix(History source, History copy, int eventCount, int refundCount, long cutNanos, boolean mayKeepUncommittedAttempts) {
+    public HistoryPrefix(
+            History source,
+            History copy,
+            int eventCount,
+            int refundCount,
+            long cutNanos,
+            boolean mayKeepUncommittedAttempts) {
         this.mayKeepUncommittedAttempts = mayKeepUncommittedAttempts;
         this.source = source;
         this.copy = copy;
@@ -89,7 +95,9 @@ public final class HistoryPrefix {
             return;
         }
         recordKept(write, outcome.position());
-        if (refunds.isAcknowledged(row) && !isUncommittedAttempt(write, outcome.position()) && !outcome.equals(refunds.getOutcome(row))) {
+        if (refunds.isAcknowledged(row)
+                && !isUncommittedAttempt(write, outcome.position())
+                && !outcome.equals(refunds.getOutcome(row))) {
             addViolation(
                     ViolationKind.REPLAY_MISMATCH,
                     "%s had %s, but is kept as %s".formatted(write, refunds.getOutcome(row), outcome));
@@ -110,7 +118,8 @@ public final class HistoryPrefix {
             if (kept != null && kept.getOffset() >= attempt.position().offset()) {
                 addViolation(
                         ViolationKind.POSITION_CONFLICT,
-                        "%s is kept at %s, which does not follow %s".formatted(attempt.write(), attempt.position(), kept));
+                        "%s is kept at %s, which does not follow %s"
+                                .formatted(attempt.write(), attempt.position(), kept));
             }
         }
     }

@@ -32,7 +32,13 @@ public final class CutAudit implements AutoCloseable {
         sender = new AuditSender(context, clients);
         long cutNanos = TimeUnit.MILLISECONDS.toNanos(
                 cut.keptBeforeMillis() - source.clock().originMillis());
-        prefix = new HistoryPrefix(source.history(), context.history(), cut.eventCount(), cut.refundCount(), cutNanos, cut.mayKeepUncommittedAttempts());
+        prefix = new HistoryPrefix(
+                source.history(),
+                context.history(),
+                cut.eventCount(),
+                cut.refundCount(),
+                cutNanos,
+                cut.mayKeepUncommittedAttempts());
     }
 
     /**

@@ -240,7 +240,8 @@ public final class LoadRun implements AutoCloseable {
         return new HistoryCut(
                 keptBeforeMillis,
                 history.getEvents().getRowCount(),
-                history.getRefunds().getRowCount(), /* mayKeepUncommittedAttempts= */ false);
+                history.getRefunds().getRowCount(),
+                /* mayKeepUncommittedAttempts= */ false);
     }
 
     /** Connects to a cluster that has kept this run up to {@code cut}. The requests of the cut must have ended. */

@@ -79,7 +79,8 @@ class HistoryPrefixTest extends HistoryFixture {
     /** Takes the offset of epoch 1 at which each event is kept, or null if it is lost. */
     private List<ViolationKind> findViolations(boolean mayKeepUncommittedAttempts, @Nullable Integer... keptOffsets) {
         try (History copy = history.createEmptyCopy()) {
-            HistoryPrefix prefix = new HistoryPrefix(history, copy, keptOffsets.length, 0, toNanos(150), mayKeepUncommittedAttempts);
+            HistoryPrefix prefix =
+                    new HistoryPrefix(history, copy, keptOffsets.length, 0, toNanos(150), mayKeepUncommittedAttempts);
             for (int row = 0; row < keptOffsets.length; row++) {
                 Integer offset = keptOffsets[row];
                 StoredEvent stored = offset == null
