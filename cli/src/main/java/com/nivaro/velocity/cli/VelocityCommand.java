@@ -14,6 +14,7 @@ import com.nivaro.velocity.cli.data.ConnectCommand;
 import com.nivaro.velocity.cli.data.DecideCommand;
 import com.nivaro.velocity.cli.data.GetCommand;
 import com.nivaro.velocity.cli.data.ImportCommand;
+import com.nivaro.velocity.cli.data.ListCommand;
 import com.nivaro.velocity.cli.data.OutcomesCommand;
 import com.nivaro.velocity.cli.testing.BenchmarkCommand;
 import com.nivaro.velocity.cli.testing.ClusterCommand;
@@ -40,6 +41,7 @@ import picocli.CommandLine.ScopeType;
             ServerCommand.class,
             AppendCommand.class,
             GetCommand.class,
+            ListCommand.class,
             DecideCommand.class,
             OutcomesCommand.class,
             ImportCommand.class,

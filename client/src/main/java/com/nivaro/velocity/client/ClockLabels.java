@@ -78,6 +78,17 @@ public final class ClockLabels {
                     result.nodeId(),
                     result.clusterId());
         }
+        if (answer instanceof EventPage page) {
+            return new EventPage(
+                    page.events(),
+                    page.cursor(),
+                    page.asOf(),
+                    page.position(),
+                    page.stale(),
+                    stalenessMillis,
+                    page.nodeId(),
+                    page.clusterId());
+        }
         StateResult result = (StateResult) answer;
         return new StateResult(
                 result.state(),

@@ -121,6 +121,20 @@ public final class VelocityClient implements AutoCloseable {
         return waitFor(() -> readEventAsync(stream, key, id, options));
     }
 
+    /** Returns a page of a primary key's events, last appended first. It needs the role {@code list}. */
+    public CompletableFuture<EventPage> listEventsAsync(String stream, ListRequest request, ReadOptions options) {
+        return calls.startCall(
+                "list_events", options.timeout(), call -> ListCall.listEvents(call, stream, request, options));
+    }
+
+    public EventPage listEvents(String stream, ListRequest request) {
+        return listEvents(stream, request, ReadOptions.DEFAULTS);
+    }
+
+    public EventPage listEvents(String stream, ListRequest request, ReadOptions options) {
+        return waitFor(() -> listEventsAsync(stream, request, options));
+    }
+
     /** Reads the state fields of a primary or local key. One that no decision has set has its default. */
     public CompletableFuture<StateResult> readStateAsync(
             String stream, String keyName, String keyValue, ReadOptions options) {

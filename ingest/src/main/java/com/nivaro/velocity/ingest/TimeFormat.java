@@ -68,7 +68,7 @@ public record TimeFormat(
     }
 
     /** {@code label} names the value in errors, which never contain {@code text}. */
-    long parseMillis(String label, String text) {
+    public long parseMillis(String label, String text) {
         Long millis = null;
         for (TimePattern pattern : patterns) {
             TimePattern.ParsedTime parsed = pattern.parseTime(text);

@@ -12,6 +12,7 @@ public final class Limits {
     public static final int MAX_SCHEMA_BYTES = 60 * 1024;
 
     public static final int MAX_OUTCOME_FEED_COUNT = 256;
+    public static final int MAX_LISTED_EVENT_COUNT = 1000;
     public static final int MAX_PARTITION_COUNT = 4096;
     public static final long MAX_FUTURE_MILLIS = 10_000;
     public static final long MAX_TIMEOUT_MILLIS = 600_000;

@@ -16,6 +16,7 @@ public enum OpaqueText {
     FORKED_OUTCOME_CURSOR(0x42, "cursor"),
     /** A cursor that also has the marks of recent epochs. */
     EPOCH_OUTCOME_CURSOR(0x43, "cursor"),
+    EVENT_CURSOR(0x61, "cursor"),
     HISTORY_MARK(0x51, "mark");
 
     private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();

@@ -55,7 +55,8 @@ public final class CredentialCommand {
                             index = "1..*",
                             arity = "1..*",
                             paramLabel = "STREAM=ROLE,...",
-                            description = "Roles are append, read, decide, admin and hash_key. The stream * means all.")
+                            description =
+                                    "Roles are append, read, decide, list, admin and hash_key. The stream * means all.")
                     List<String> grants,
             @Mixin FileOptions options)
             throws IOException {

@@ -4,12 +4,8 @@ import com.nivaro.velocity.cli.common.ClientCommand;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.ingest.ValueFormat;
-import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
-import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.server.http.ResultJson;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -39,20 +35,14 @@ public final class GetCommand extends ClientCommand {
     @Option(names = "--state", description = "Print the state fields. KEY_NAME is the primary or a local key.")
     private boolean printsState;
 
-    @Option(names = "--min-position", paramLabel = "TOKEN", description = "Reflect at least this token. Repeatable.")
-    private List<String> tokens = new ArrayList<>();
-
-    @Option(names = "--max-staleness", paramLabel = "DURATION", description = "Accept an answer this old (default: 0).")
-    private Duration maxStaleness = Duration.ZERO;
-
     @Option(
             names = "--allow-partial",
             description =
                     "For a secondary key, answer without the source partitions that are unavailable, and list them.")
     private boolean allowsPartial;
 
-    @Option(names = "--node", paramLabel = "ID", description = "Ask only this node.")
-    private int nodeId = NodeAddress.NO_NODE;
+    @Mixin
+    private FreshnessOptions freshness = new FreshnessOptions();
 
     @Mixin
     private ValueOptions values = new ValueOptions();
@@ -69,11 +59,7 @@ public final class GetCommand extends ClientCommand {
                 .anyMatch(candidate -> candidate.fieldIds().size() > 1);
         String key =
                 isComposite ? format.parseCompositeKey("KEY_VALUE", keyValue) : format.parseKey("KEY_VALUE", keyValue);
-        ReadOptions options =
-                ReadOptions.DEFAULTS.withMaxStaleness(maxStaleness).withPinnedNode(nodeId);
-        for (String token : tokens) {
-            options = options.withMinPosition(Token.parse(token));
-        }
+        ReadOptions options = freshness.createOptions();
         if (allowsPartial) {
             if (printsState || eventId != null) {
                 throw new IllegalArgumentException(

@@ -5,6 +5,7 @@ import com.nivaro.velocity.engine.host.FetchRequest;
 import com.nivaro.velocity.engine.host.PartitionStorage;
 import com.nivaro.velocity.engine.host.RestoredCheckpoint;
 import com.nivaro.velocity.processor.format.RecordScan;
+import com.nivaro.velocity.processor.format.StoredHistory;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.processor.state.ReplicaFlag;
 import com.nivaro.velocity.protocol.frame.BackupTicket;
@@ -75,6 +76,11 @@ public final class TrackedStorage implements PartitionStorage {
     @Override
     public void scanRecords(RecordScan scan, Consumer<Boolean> callback) {
         storage.scanRecords(scan, trackWork(callback));
+    }
+
+    @Override
+    public void queryHistory(StoredHistory.Query query, Consumer<Boolean> callback) {
+        storage.queryHistory(query, trackWork(callback));
     }
 
     @Override

@@ -22,6 +22,9 @@ public record EngineOptions(
         int outboxMemoryBytes,
         long maxBackupEntryBytes,
         long failureTimeoutNanos) {
+    /** The number of reads of the history that a replica runs at once. */
+    public static final int MAX_HISTORY_QUERY_COUNT = 4;
+
     public static final EngineOptions DEFAULTS = new EngineOptions(
             64L << 20,
             TimeUnit.SECONDS.toNanos(60),

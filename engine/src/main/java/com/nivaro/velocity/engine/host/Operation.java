@@ -12,6 +12,7 @@ public enum Operation {
     READ_STATE,
     READ_OUTCOME,
     READ_OUTCOME_FEED,
+    LIST_EVENTS,
     /** Pings, status and operator requests. */
     OTHER;
 
@@ -25,6 +26,7 @@ public enum Operation {
             case READ_STATE -> READ_STATE;
             case READ_BINDING, READ_OUTCOME -> READ_OUTCOME;
             case READ_OUTCOME_FEED -> READ_OUTCOME_FEED;
+            case LIST_EVENTS -> LIST_EVENTS;
             default -> OTHER;
         };
     }

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.engine.host;
 
 import com.nivaro.velocity.processor.format.RecordScan;
+import com.nivaro.velocity.processor.format.StoredHistory;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.processor.state.ReplicaFlag;
 import com.nivaro.velocity.raft.log.LogPosition;
@@ -31,6 +32,9 @@ public interface PartitionStorage {
 
     /** Runs {@code scan} over the checkpointed records, off the shard's thread, and reports whether it succeeded. */
     void scanRecords(RecordScan scan, Consumer<Boolean> callback);
+
+    /** Runs {@code query} off the shard's thread, apart from lookups and backfills, and reports whether it succeeded. */
+    void queryHistory(StoredHistory.Query query, Consumer<Boolean> callback);
 
     /** Installs {@code cut} durably, and reports whether it succeeded. */
     void writeCheckpoint(RecoveryPoint point, CheckpointCut cut, Consumer<Boolean> callback);

@@ -4,10 +4,13 @@ import com.nivaro.velocity.engine.checkpoint.Checkpointer;
 import com.nivaro.velocity.engine.context.Instants;
 import com.nivaro.velocity.engine.context.RecordBudget;
 import com.nivaro.velocity.engine.context.ShardContext;
+import com.nivaro.velocity.engine.host.EngineOptions;
 import com.nivaro.velocity.engine.host.PartitionStorage;
 import com.nivaro.velocity.engine.request.QueueAdmission;
 import com.nivaro.velocity.engine.request.Request;
 import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.history.HistoryQuery;
+import com.nivaro.velocity.processor.request.HistoryRead;
 import com.nivaro.velocity.processor.request.PreparedRead;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.NodeAddress;
@@ -79,6 +82,8 @@ public final class ReadQueue {
     private final ArrayDeque<PendingRead> queuedLookups = new ArrayDeque<>();
 
     private int runningLookupCount;
+    private int runningQueryCount;
+    private long finishedQueryCount;
 
     /** Of the reads that wait here or for a lookup; see {@code EngineOptions#maxPendingRequests}. */
     private int pendingWeight;
@@ -160,6 +165,7 @@ public final class ReadQueue {
         takeProvenReads(secondaryReads, secondaryFreshness);
         // Each term only rises, so the sum changes whenever a blocked read can have become ready.
         long progress = state.getOffset()
+                + finishedQueryCount
                 + primaryFreshness.getProvenRound()
                 + secondaryFreshness.proofs().getChangeCount();
         boolean scansTimeouts = nowNanos >= nextTimeoutScanNanos;
@@ -299,7 +305,9 @@ public final class ReadQueue {
             read.request.refuse(lostPosition);
         } else if (missingSources != null && read.freshness.reflectsMinPositions(read.bounds)) {
             byte[] @Nullable [] stored = findRecords(read);
-            if (stored == null) {
+            if (read.prepared instanceof HistoryRead historyRead) {
+                queryHistory(read, historyRead, isWithinBound, nowNanos);
+            } else if (stored == null) {
                 lookUpRecords(read, nowNanos);
             } else {
                 answerRead(read, stored, isWithinBound || !missingSources.isEmpty(), missingSources, nowNanos);
@@ -384,6 +392,50 @@ public final class ReadQueue {
         });
     }
 
+    /** The answer has the position and the freshness of this instant. */
+    private void queryHistory(PendingRead read, HistoryRead historyRead, boolean isStale, long nowNanos) {
+        if (nowNanos >= read.request.deadlineNanos()) {
+            read.request.refuse(ErrorCode.OVERLOADED, "the replica could not read its history in time");
+            return;
+        }
+        if (runningQueryCount == EngineOptions.MAX_HISTORY_QUERY_COUNT || budget.isExhausted()) {
+            blockRead(read, blockedReads);
+            return;
+        }
+        long asOf = Math.max(state.getLogTime(), context.clock().getTimeMillis());
+        var header = new ByteWriter();
+        writeHeader(asOf, isStale, isStale ? staleness.computeMillis(read.freshness, asOf, nowNanos) : 0, header);
+        HistoryQuery query = historyRead.beginQuery();
+        setBudgetBytes(read, HistoryQuery.MAX_ANSWER_BYTES);
+        pendingWeight += read.weight;
+        runningQueryCount++;
+        storage.queryHistory(query, isComplete -> {
+            query.close();
+            runningQueryCount--;
+            finishedQueryCount++;
+            ByteWriter answer = query.findAnswer();
+            if (refusal != null) {
+                read.request.refuse(refusal);
+            } else if (isComplete && answer == null) {
+                dueReads.add(read);
+            } else {
+                setBudgetBytes(read, 0);
+                pendingWeight -= read.weight;
+                if (isComplete && answer != null) {
+                    read.request.answer(writer ->
+                            writer.writeBytes(header.toByteArray()).writeBytes(answer.getArray(), 0, answer.getSize()));
+                } else {
+                    read.request.refuse(ErrorCode.NO_QUORUM, "the replica cannot read its stored records");
+                }
+            }
+        });
+    }
+
+    private void writeHeader(long asOf, boolean isStale, long stalenessMillis, ByteWriter writer) {
+        writer.writeVarLong(state.getEpoch()).writeVarLong(state.getOffset()).writeVarLong(asOf);
+        writer.writeBoolean(isStale).writeVarLong(stalenessMillis);
+    }
+
     /** A bounded-stale read needs no majority, so it does not wait for an entry that may not come. */
     private boolean canAnswerAtLogTime(PendingRead read, long stalenessMillis, long nowNanos) {
         return TimeUnit.MILLISECONDS.toNanos(stalenessMillis) <= read.bounds.maxStalenessNanos()
@@ -424,8 +476,7 @@ public final class ReadQueue {
         }
         ByteWriter writer = read.request.beginResponse();
         int prefixOffset = Responses.beginAnswer(writer, read.request.id());
-        writer.writeVarLong(state.getEpoch()).writeVarLong(state.getOffset()).writeVarLong(asOf);
-        writer.writeBoolean(isStale).writeVarLong(stalenessMillis);
+        writeHeader(asOf, isStale, stalenessMillis, writer);
         int bodyOffset = writer.getSize();
         read.prepared.writeAnswer(stored, asOf, writer);
         if (read.prepared.hasAggregates() && context.clock().findProblem(state.getLogTime()) != null) {

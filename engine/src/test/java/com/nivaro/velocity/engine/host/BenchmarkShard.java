@@ -3,6 +3,7 @@ package com.nivaro.velocity.engine.host;
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.format.RecordScan;
+import com.nivaro.velocity.processor.format.StoredHistory;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.processor.state.ReplicaFlag;
@@ -168,6 +169,11 @@ final class BenchmarkShard implements ShardHost, ClientSession, PartitionStorage
     @Override
     public void scanRecords(RecordScan scan, Consumer<Boolean> callback) {
         throw new UnsupportedOperationException("the benchmark has no backfill");
+    }
+
+    @Override
+    public void queryHistory(StoredHistory.Query query, Consumer<Boolean> callback) {
+        throw new UnsupportedOperationException("the benchmark reads no history");
     }
 
     @Override

@@ -74,6 +74,13 @@ public record EventRecord(
                 reader.getOffset());
     }
 
+    /** Returns the log offset in the value that starts at {@code valueOffset}. It allocates nothing. */
+    public static long readOffset(byte[] array, int valueOffset, ByteReader reader) {
+        reader.wrap(array, valueOffset + 1, array.length - valueOffset - 1).readVarLong();
+        reader.readVarLong();
+        return reader.readVarLong();
+    }
+
     /** Decodes a stored value. An expired record is absent, whether or not this replica has deleted it yet. */
     public static @Nullable EventRecord findRetained(byte @Nullable [] value, long expiredTime) {
         EventRecord event = value == null ? null : decode(value);

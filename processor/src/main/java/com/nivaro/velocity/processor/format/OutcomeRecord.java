@@ -39,6 +39,10 @@ public final class OutcomeRecord {
         return EncodedOutcome.read(openValue(value), 0).reason();
     }
 
+    public static long getOffset(byte[] value) {
+        return Position.read(openValue(value), 0).offset();
+    }
+
     public static long getTime(byte[] value) {
         ByteReader reader = openValue(value);
         Position.read(reader, 0);

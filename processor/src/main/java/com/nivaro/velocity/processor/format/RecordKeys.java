@@ -75,8 +75,16 @@ public final class RecordKeys {
         return (key[0] & KIND_MASK) == KIND_EVENT;
     }
 
+    public static boolean isEventKey(byte[] array, int keyOffset) {
+        return (array[keyOffset] & KIND_MASK) == KIND_EVENT;
+    }
+
     public static boolean isOutcomeKey(byte[] key) {
-        return (key[0] & KIND_MASK) == KIND_OUTCOME;
+        return isOutcomeKey(key, 0);
+    }
+
+    public static boolean isOutcomeKey(byte[] array, int keyOffset) {
+        return (array[keyOffset] & KIND_MASK) == KIND_OUTCOME;
     }
 
     public static boolean isFeedKey(byte[] key) {

@@ -5,6 +5,8 @@ import static com.nivaro.velocity.processor.memory.BlockPool.BLOCK_BYTES;
 import com.nivaro.velocity.processor.memory.BlockPool;
 import com.nivaro.velocity.processor.memory.RawMemory;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Append-only off-heap storage of records. A record is a little-endian u16 key length and i32 value length, the key and the value,
@@ -19,6 +21,10 @@ final class RecordArena {
     /** Lets an 8-byte load start anywhere in a key. */
     private static final int PADDING_BYTES = Long.BYTES;
 
+    /** One of the generation, and one of each snapshot. */
+    private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+    private GenerationSnapshot.@Nullable BlockSummary[] summaries = {};
     private long[] blockAddresses = {};
     private int[] blockUsedBytes = {};
     private int blockCount;
@@ -86,7 +92,19 @@ final class RecordArena {
         return RawMemory.getBytes(getValueAddress(address), getValueLength(address));
     }
 
-    void releaseBlocks() {
+    GenerationSnapshot openSnapshot() {
+        if (summaries.length < blockCount) {
+            summaries = Arrays.copyOf(summaries, blockAddresses.length);
+        }
+        referenceCount.incrementAndGet();
+        return new GenerationSnapshot(this, blockAddresses, blockUsedBytes, blockCount, summaries);
+    }
+
+    /** The last reference frees the blocks. */
+    void releaseReference() {
+        if (referenceCount.decrementAndGet() > 0) {
+            return;
+        }
         for (int blockIndex = 0; blockIndex < blockCount; blockIndex++) {
             BlockPool.releaseBlock(blockAddresses[blockIndex], getBlockBytes(blockUsedBytes[blockIndex]));
         }

@@ -92,11 +92,19 @@ public final class RecordGeneration implements AutoCloseable {
         return new ArenaCursor(this, arena);
     }
 
+    /** Only the thread that puts may call it. */
+    public GenerationSnapshot openSnapshot() {
+        requireOpen();
+        return arena.openSnapshot();
+    }
+
     @Override
     public void close() {
-        closed = true;
-        index.releaseBlocks();
-        arena.releaseBlocks();
+        if (!closed) {
+            closed = true;
+            index.releaseBlocks();
+            arena.releaseReference();
+        }
     }
 
     void requireOpen() {

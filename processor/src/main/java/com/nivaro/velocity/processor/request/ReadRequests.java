@@ -12,6 +12,7 @@ import com.nivaro.velocity.processor.format.FieldValues;
 import com.nivaro.velocity.processor.format.KeyStateRecord;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
+import com.nivaro.velocity.processor.history.EventListing;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.processor.window.WindowStore;
@@ -24,6 +25,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.ListRequestBody;
 import com.nivaro.velocity.protocol.frame.RequestFlags;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,7 @@ public final class ReadRequests {
         PreparedRead read = switch (type) {
             case READ_AGGREGATES -> prepareAggregatesRead(body);
             case READ_EVENT -> prepareEventRead(body);
+            case LIST_EVENTS -> prepareListing(body);
             case READ_STATE -> prepareStateRead(body);
             case READ_BINDING -> prepareBindingRead(body);
             case READ_OUTCOME -> prepareOutcomeRead(body);
@@ -104,6 +107,13 @@ public final class ReadRequests {
     private PreparedRead prepareEventRead(ByteReader body) {
         StreamDefinition stream = validator.readStream(body);
         return new EventRead(components, stream.id(), validator.readEventKey(body, stream));
+    }
+
+    private HistoryRead prepareListing(ByteReader body) {
+        var identity = new ByteReader(body.getArray(), body.getOffset(), body.getRemaining());
+        validator.validateOwnKey(identity, validator.readStream(identity).getPrimaryKey());
+        ListRequestBody request = ListRequestBody.read(body);
+        return () -> new EventListing(components, request);
     }
 
     private PreparedRead prepareStateRead(ByteReader body) {

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.processor.state;
 
 import com.nivaro.velocity.processor.format.StateDigest;
+import com.nivaro.velocity.processor.record.GenerationSnapshot;
 import com.nivaro.velocity.processor.record.RecordBatch;
 import com.nivaro.velocity.processor.record.RecordGeneration;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -80,6 +81,16 @@ public final class RecentRecords implements AutoCloseable {
         for (int index = 0; index < count; index++) {
             values[index] = findRecord(hashes[index], keys.get(index));
         }
+    }
+
+    /** Returns the flushed puts so far, oldest generation first. The caller must close each snapshot. */
+    public List<GenerationSnapshot> openSnapshots() {
+        return frozen == null ? List.of(active.openSnapshot()) : List.of(frozen.openSnapshot(), active.openSnapshot());
+    }
+
+    /** Returns the number of checkpoints that have begun. */
+    public long getFreezeCount() {
+        return releasedGenerationCount + (frozen == null ? 0 : 1);
     }
 
     public RecordGeneration freezeGeneration() {

@@ -9,9 +9,11 @@ public enum Access {
     APPEND_TO_STREAM(Role.APPEND.getBit(), "role append"),
     READ_STREAM(Role.READ.getBit(), "role read"),
     DECIDE_ON_STREAM(Role.DECIDE.getBit(), "role decide"),
+    LIST_STREAM(Role.LIST.getBit(), "role list"),
     /** Whoever may execute a decision may also look its outcome up. */
     READ_STREAM_OUTCOME(Role.READ.getBit() | Role.DECIDE.getBit(), "role read or decide"),
-    READ_ANY_STREAM(Role.READ.getBit(), "role read on any stream"),
+    /** A client that lists needs the feature level of the cluster. */
+    READ_ANY_STREAM(Role.READ.getBit() | Role.LIST.getBit(), "role read on any stream"),
     READ_ANY_STREAM_OUTCOME(Role.READ.getBit() | Role.DECIDE.getBit(), "role read or decide on any stream"),
     WRITE_ANY_STREAM(Role.APPEND.getBit() | Role.DECIDE.getBit(), "role append or decide on any stream"),
     DECIDE_ON_ANY_STREAM(Role.DECIDE.getBit(), "role decide on any stream"),
@@ -31,6 +33,7 @@ public enum Access {
         return this == APPEND_TO_STREAM
                 || this == READ_STREAM
                 || this == DECIDE_ON_STREAM
+                || this == LIST_STREAM
                 || this == READ_STREAM_OUTCOME;
     }
 

@@ -9,6 +9,8 @@ public enum Role {
     READ(0b0010),
     DECIDE(0b0100),
     ADMIN(0b1000),
+    /** Lists the events of a primary key, which {@link #READ} shows only to a caller that knows their ids. */
+    LIST(0b10_0000),
     /** Allows no request. The holder receives the stream's hash key, with which it can test guesses offline. */
     HASH_KEY(0b1_0000);
 
@@ -22,8 +24,8 @@ public enum Role {
         return Arrays.stream(values())
                 .filter(role -> role.getExternalName().equals(name))
                 .findFirst()
-                .orElseThrow(
-                        () -> new IllegalArgumentException("a role must be append, read, decide, admin or hash_key"));
+                .orElseThrow(() ->
+                        new IllegalArgumentException("a role must be append, read, decide, list, admin or hash_key"));
     }
 
     public int getBit() {

@@ -50,6 +50,8 @@ public enum FrameType {
 
     READ_AGGREGATES(20, Kind.READ, Target.KEY, Effect.NONE, Clock.LIMITS_STALENESS, Access.READ_STREAM),
     READ_EVENT(21, Kind.READ, Target.KEY, Effect.NONE, Clock.LIMITS_STALENESS, Access.READ_STREAM),
+    LIST_EVENTS(
+            120, Kind.READ, Target.KEY, Effect.NONE, Clock.LIMITS_STALENESS, Access.LIST_STREAM, Feature.HISTORY_READS),
     READ_STATE(65, Kind.READ, Target.KEY, Effect.NONE, Clock.LIMITS_STALENESS, Access.READ_STREAM),
     // Idempotency keys are shared by all streams, and a binding tells only that one is in use.
     READ_BINDING(22, Kind.READ, Target.PARTITION, Effect.NONE, Clock.IGNORED, Access.READ_ANY_STREAM_OUTCOME),
@@ -207,6 +209,11 @@ public enum FrameType {
 
     public boolean isForwardable() {
         return kind == Kind.FORWARDED_WRITE;
+    }
+
+    /** Returns whether a replica answers this read from many stored records, which takes far longer than other reads. */
+    public boolean readsHistory() {
+        return this == LIST_EVENTS;
     }
 
     /** Returns whether this is the second step of a decision. */

@@ -71,6 +71,10 @@ public final class UnroutedRequest {
                 copyText(input, body, false);
                 copyKey(input, stream.keys().get(0));
             }
+            case LIST_EVENTS -> {
+                copyKey(input, stream.keys().get(0));
+                body.writeBytes(input.readBytes(input.getRemaining()));
+            }
             case READ_STATE -> {
                 copyKey(input, stream.keys().get(0));
                 if (input.hasRemaining()) {

@@ -31,6 +31,8 @@ public enum Feature {
 
     /** A schema can have local keys, and the other constructs that {@code SchemaConstructs} lists. */
     SCORER_CONSTRUCTS(3),
+    /** Clients can list the events of a key, and export a stream. */
+    HISTORY_READS(3),
     /** Log entries omit the bytes that their appends and deltas repeat. */
     PACKED_ENTRIES(3),
     ;

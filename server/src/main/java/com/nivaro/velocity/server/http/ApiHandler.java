@@ -4,6 +4,7 @@ import com.nivaro.velocity.client.AppendOptions;
 import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.ClockLabels;
 import com.nivaro.velocity.client.DecisionRequest;
+import com.nivaro.velocity.client.ListRequest;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.RequestRouter;
 import com.nivaro.velocity.client.VelocityClient;
@@ -157,6 +158,7 @@ final class ApiHandler {
             case READ_STATE ->
                 clock.labelAnswer(
                         client.readStateAsync(path.get(3), path.get(5), path.get(6), getReadOptions(target, clock)));
+            case LIST_EVENTS -> listEvents(path.get(3), target, body, clock);
             case DECIDE -> decide(path.get(3), path.get(5), target, headers, body, channel, clock);
             case FIND_OUTCOME ->
                 client.findOutcomeAsync(path.get(3), path.get(5), path.get(7), getReadOptions(target, clock))
@@ -287,6 +289,13 @@ final class ApiHandler {
                         : CompletableFuture.failedFuture(StrictJsonReader.createInputError(
                                 "header '%s' must be one key, but is a list, as a proxy makes of a repeated header, or has a misplaced quote; put a key with a comma in double quotes"
                                         .formatted(IDEMPOTENCY_KEY_HEADER))));
+    }
+
+    private CompletableFuture<?> listEvents(String stream, RequestTarget target, ByteWriter body, ClockCheck clock) {
+        ListRequest request = StrictJsonReader.parseBody(body, RequestBodies::readListRequest);
+        ReadOptions options = getReadOptions(target, clock);
+        return clock.labelAnswer(feedCalls.submitCall(
+                target.getTimeout(DEFAULT_TIMEOUT_MILLIS), () -> client.listEventsAsync(stream, request, options)));
     }
 
     private CompletableFuture<?> readOutcomes(String stream, RequestTarget target, ClockCheck clock) {

@@ -3,7 +3,9 @@ package com.nivaro.velocity.server.http;
 import com.nivaro.velocity.client.AppendOptions;
 import com.nivaro.velocity.client.DecisionRequest;
 import com.nivaro.velocity.client.Event;
+import com.nivaro.velocity.client.ListRequest;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.frame.ListRequestBody;
 import com.nivaro.velocity.protocol.frame.RecordedOutcome;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,6 +88,22 @@ final class RequestBodies {
                 getString(members, "key_value"),
                 (String) members.get("event_id"),
                 readsState);
+    }
+
+    static ListRequest readListRequest(StrictJsonReader json) {
+        Map<String, Object> members = json.readObject("body", name -> switch (name) {
+            case "key", "cursor" -> json.readString(name);
+            case "limit", "from", "to" -> json.readLong(name);
+            default -> throw createUnknownMemberError(name, "key, limit, cursor, from, to");
+        });
+        return new ListRequest(
+                getString(members, "key"),
+                members.get("limit") instanceof Long limit
+                        ? ListRequestBody.requireLimit(limit)
+                        : ListRequest.DEFAULT_LIMIT,
+                (String) members.get("cursor"),
+                members.get("from") instanceof Long from ? from : 0,
+                members.get("to") instanceof Long to ? to : Long.MAX_VALUE);
     }
 
     static DecisionRequest readDecision(StrictJsonReader json, String decision, String idempotencyKey) {

@@ -4,8 +4,10 @@ import com.nivaro.velocity.client.Answer;
 import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.ClusterStatus;
 import com.nivaro.velocity.client.DecisionResult;
+import com.nivaro.velocity.client.EventPage;
 import com.nivaro.velocity.client.EventResult;
 import com.nivaro.velocity.client.KeyFeatures;
+import com.nivaro.velocity.client.ListedEvent;
 import com.nivaro.velocity.client.OutcomePage;
 import com.nivaro.velocity.client.ReadAnswer;
 import com.nivaro.velocity.client.ReadResult;
@@ -81,6 +83,8 @@ public final class ResultJson {
             case AppendResult result -> writeAppend(json, result);
             case ReadResult result -> writeRead(json, result);
             case EventResult result -> writeEvent(json, result);
+            case EventPage page -> writeEventPage(json, page);
+            case ListedEvent event -> writeListedEvent(json, event);
             case StateResult result -> writeFreshness(writeMember(json, "state", result.state()), result);
             case DecisionResult result -> writeDecision(json, result);
             case OutcomePage page ->
@@ -169,13 +173,37 @@ public final class ResultJson {
         writeFreshness(json, result);
     }
 
+    private static void writeEventPage(JsonGenerator json, EventPage page) {
+        writeMember(json, "events", page.events());
+        if (page.cursor() != null) {
+            json.writeStringProperty("cursor", page.cursor());
+        }
+        writeFreshness(json, page);
+    }
+
+    private static void writeListedEvent(JsonGenerator json, ListedEvent event) {
+        json.writeStringProperty("id", event.id()).writeNumberProperty("time", event.time());
+        writeMember(json, "fields", event.fields());
+        DecisionResult decision = event.decision();
+        if (decision != null) {
+            writeVerdict(json.writeStringProperty("decision", decision.decision()), decision);
+        }
+        if (event.rejected()) {
+            json.writeBooleanProperty("rejected", true);
+        }
+        writeMember(json, "original_position", event.appendPosition());
+    }
+
     private static void writeOutcome(JsonGenerator json, DecisionResult result) {
+        writeVerdict(json, result).writeBooleanProperty("replayed", result.replayed());
+    }
+
+    private static JsonGenerator writeVerdict(JsonGenerator json, DecisionResult result) {
         json.writeStringProperty("outcome", result.approved() ? "approved" : "declined");
         if (!result.approved()) {
             json.writeStringProperty("reason", result.reason());
         }
-        json.writeStringProperty("decision_id", result.decisionId().toString())
-                .writeBooleanProperty("replayed", result.replayed());
+        return json.writeStringProperty("decision_id", result.decisionId().toString());
     }
 
     private static void writeUpdatedValues(JsonGenerator json, DecisionResult result) {

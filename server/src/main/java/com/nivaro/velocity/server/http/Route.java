@@ -17,6 +17,7 @@ enum Route {
             "include exclude_current features features_timeout_ms min_position"),
     READ_KEYS(HttpMethod.POST, "/v1/streams/*/keys/read", "min_position max_staleness_ms sources allow_partial"),
     READ_EVENT(HttpMethod.GET, "/v1/streams/*/keys/*/*/events/*", "min_position max_staleness_ms"),
+    LIST_EVENTS(HttpMethod.POST, "/v1/streams/*/events/list", "min_position max_staleness_ms"),
     READ_STATE(HttpMethod.GET, "/v1/streams/*/keys/*/*/state", "min_position max_staleness_ms"),
     DECIDE(HttpMethod.POST, "/v1/streams/*/decisions/*", "min_position"),
     FIND_OUTCOME(HttpMethod.GET, "/v1/streams/*/decisions/*/outcomes/*", "min_position max_staleness_ms"),

@@ -33,6 +33,7 @@ final class RouteAccess {
             case OPENAPI -> Access.AUTHENTICATED;
             case APPEND, APPEND_BATCH -> Access.APPEND_TO_STREAM;
             case READ_KEY, READ_KEYS, READ_EVENT, READ_STATE, READ_OUTCOMES -> Access.READ_STREAM;
+            case LIST_EVENTS -> Access.LIST_STREAM;
             case DECIDE -> Access.DECIDE_ON_STREAM;
             case FIND_OUTCOME -> Access.READ_STREAM_OUTCOME;
             case STATUS, METRICS, LIST_STREAMS -> Access.READ_ANY_STREAM;

@@ -5,6 +5,7 @@ import com.nivaro.velocity.engine.host.FetchRequest;
 import com.nivaro.velocity.engine.host.PartitionStorage;
 import com.nivaro.velocity.engine.host.RestoredCheckpoint;
 import com.nivaro.velocity.processor.format.RecordScan;
+import com.nivaro.velocity.processor.format.StoredHistory;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.processor.state.ReplicaFlag;
 import com.nivaro.velocity.protocol.MonotonicClock;
@@ -189,8 +190,17 @@ public final class ReplicaStorage implements PartitionStorage {
 
     @Override
     public void scanRecords(RecordScan scan, Consumer<Boolean> callback) {
-        threads.scanPool.execute(() -> {
-            boolean isComplete = tryRun(Work.LOOKUP, () -> stored.store().scanRecords(scan));
+        startScan(threads.scanPool, () -> stored.store().scanRecords(scan), callback);
+    }
+
+    @Override
+    public void queryHistory(StoredHistory.Query query, Consumer<Boolean> callback) {
+        startScan(threads.historyPool, () -> stored.store().queryHistory(query), callback);
+    }
+
+    private void startScan(Executor pool, FileAction scan, Consumer<Boolean> callback) {
+        pool.execute(() -> {
+            boolean isComplete = tryRun(Work.LOOKUP, scan);
             if (!isComplete && hasDamage()) {
                 // A damaged owner hands over its backfill. Clearing the damage verifies all that the scan has read.
                 scheduleRetry(Work.LOOKUP, () -> failuresByWork.remove(Work.LOOKUP));

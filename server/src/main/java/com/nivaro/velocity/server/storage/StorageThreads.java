@@ -13,6 +13,10 @@ public final class StorageThreads implements AutoCloseable {
     private static final int CHECKPOINT_THREAD_COUNT = 2;
     private static final int MERGE_THREAD_COUNT = 2;
     private static final int SCAN_THREAD_COUNT = 2;
+
+    /** A listing waits for one read after the other. */
+    private static final int HISTORY_THREAD_COUNT = 16;
+
     /** {@link CheckpointTransfers} uses all of them only for copies that writes wait for. */
     private static final int FETCH_THREAD_COUNT = 8;
 
@@ -36,6 +40,9 @@ public final class StorageThreads implements AutoCloseable {
     /** Reads the events of backfills. */
     final ExecutorService scanPool;
 
+    /** Lists and exports events. */
+    final ExecutorService historyPool;
+
     private volatile boolean closing;
 
     /** The engine bounds the tasks of each partition, and the queues are sized accordingly. */
@@ -56,6 +63,10 @@ public final class StorageThreads implements AutoCloseable {
                 NodeThreads.createPool(NodeThreads.createLowPriorityFactory("send"), SEND_THREAD_COUNT, queueCapacity);
         scanPool = NodeThreads.createPool(
                 NodeThreads.createLowPriorityFactory("scan"), SCAN_THREAD_COUNT, 2 * queueCapacity);
+        historyPool = NodeThreads.createPool(
+                NodeThreads.createLowPriorityFactory("history"),
+                HISTORY_THREAD_COUNT,
+                4 * EngineOptions.MAX_HISTORY_QUERY_COUNT * queueCapacity);
         mergePool = NodeThreads.createPool(
                 NodeThreads.createLowPriorityFactory("merge"), MERGE_THREAD_COUNT, queueCapacity);
     }
@@ -68,7 +79,7 @@ public final class StorageThreads implements AutoCloseable {
     @Override
     public void close() {
         closing = true;
-        List<ExecutorService> pools = List.of(scanPool, lookupPool, checkpointPool, fetchPool, sendPool);
+        List<ExecutorService> pools = List.of(scanPool, historyPool, lookupPool, checkpointPool, fetchPool, sendPool);
         pools.forEach(ExecutorService::shutdownNow);
         pools.forEach(ExecutorService::close);
         // Last, because checkpoints and fetches submit to them.

@@ -78,6 +78,27 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/AppendResults"}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/streams/{stream}/events/list:
+    post:
+      operationId: listEvents
+      tags: [reads]
+      summary: List the events of a primary key, last appended first
+      description: Needs role `list`. A page can be short or empty, and only one without `cursor` is the last.
+      parameters:
+        - $ref: "#/components/parameters/stream"
+        - $ref: "#/components/parameters/timeout_ms"
+        - $ref: "#/components/parameters/caller_time"
+        - $ref: "#/components/parameters/min_position"
+        - $ref: "#/components/parameters/max_staleness_ms"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ListRequest"}}}
+      responses:
+        "200":
+          description: The events at one position, with the current values of their mutable fields.
+          content: {application/json: {schema: {$ref: "#/components/schemas/EventPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/streams/{stream}/keys/{key_name}/{key_value}:
     get:
       operationId: readAggregates
@@ -572,6 +593,40 @@ components:
             time: {$ref: "#/components/schemas/Time"}
             fields: {$ref: "#/components/schemas/Values"}
             original_position: {$ref: "#/components/schemas/Position"}
+      unevaluatedProperties: false
+    ListRequest:
+      type: object
+      required: [key]
+      properties:
+        key: {$ref: "#/components/schemas/Identifier"}
+        limit: {type: integer, minimum: 1, maximum: 1000, default: 100}
+        cursor: {type: string, description: That of the previous page.}
+        from: {type: integer, format: int64, description: "The lowest event time, in epoch milliseconds."}
+        to: {type: integer, format: int64, description: The event time from which events are left out.}
+      additionalProperties: false
+    ListedEvent:
+      type: object
+      required: [id, time, fields, original_position]
+      properties:
+        id: {$ref: "#/components/schemas/Identifier"}
+        time: {$ref: "#/components/schemas/Time"}
+        fields: {$ref: "#/components/schemas/Values"}
+        decision: {type: string, description: The decision that guarded the append.}
+        outcome: {type: string, enum: [approved, declined]}
+        reason: {type: string}
+        decision_id: {type: string, format: uuid}
+        rejected: {type: boolean, description: "Present if the event was declined without `on_decline`, and so counts in no aggregate."}
+        original_position: {$ref: "#/components/schemas/Position"}
+      additionalProperties: false
+    EventPage:
+      type: object
+      allOf:
+        - $ref: "#/components/schemas/ReadMembers"
+        - type: object
+          required: [events]
+          properties:
+            events: {type: array, items: {$ref: "#/components/schemas/ListedEvent"}}
+            cursor: {type: string, description: Absent on the last page.}
       unevaluatedProperties: false
     StateAnswer:
       type: object

@@ -94,6 +94,8 @@ class OpenApiTest {
         exerciseAppends();
         exerciseDecisions();
         exerciseReads();
+        post("/events", formatEvent("listed", "listed", 1, "")).requireOk();
+        post("/events/list", "{'key':'listed','limit':1}").requireOk();
         for (String path :
                 List.of("/v1/status", "/v1/streams", "/healthz", "/readyz", "/metrics", "/openapi.json", "/")) {
             InProcessCluster.waitUntil(path, () -> getPath(path).status() == 200);

@@ -89,7 +89,7 @@ class StatusPageTest {
 
         submitText("lookup-key-value", MARKUP_CARD);
         waitForText("#lookup-result", "1,250");
-        assertThat(readText("#lookup-result")).contains(MARKUP_CARD, "spend_5m");
+        assertThat(readText("#lookup-result")).contains(MARKUP_CARD, "spend_5m", "merchant=m amount=1250");
         assertThat(browser.findElements(By.tagName("img"))).isEmpty();
         submitText("lookup-key-value", "4".repeat(257));
         waitForText("#lookup-result", "256");
@@ -98,7 +98,11 @@ class StatusPageTest {
         assertThat((List<?>) browser.executeScript(
                         "return performance.getEntriesByType('resource').map(entry => entry.name)"))
                 .map(url -> url.toString().replace(getPageUrl(), ""))
-                .containsOnly("v1/status", "v1/streams", "v1/streams/transactions/keys/read");
+                .containsOnly(
+                        "v1/status",
+                        "v1/streams",
+                        "v1/streams/transactions/keys/read",
+                        "v1/streams/transactions/events/list");
         assertThat(browser.manage().logs().get(LogType.BROWSER))
                 .map(LogEntry::getMessage)
                 .isEmpty();

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.simulator.cluster;
 
 import com.nivaro.velocity.processor.format.RecordScan;
+import com.nivaro.velocity.processor.format.StoredHistory;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.storage.checkpoint.ReceiveOptions;
@@ -21,6 +22,8 @@ sealed interface CheckpointStore permits ModelCheckpointStore, RealCheckpointSto
     List<byte @Nullable []> readRecords(List<byte[]> keys);
 
     void scanRecords(RecordScan scan);
+
+    void queryHistory(StoredHistory.Query query);
 
     void replayWindowChunks(Consumer<byte[]> consumer);
 

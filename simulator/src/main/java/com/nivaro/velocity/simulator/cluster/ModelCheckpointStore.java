@@ -1,11 +1,13 @@
 package com.nivaro.velocity.simulator.cluster;
 
 import com.nivaro.velocity.processor.format.RecordScan;
+import com.nivaro.velocity.processor.format.StoredHistory;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.storage.checkpoint.ReceiveOptions;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -37,14 +39,21 @@ final class ModelCheckpointStore implements CheckpointStore {
 
     @Override
     public List<byte @Nullable []> readRecords(List<byte[]> keys) {
-        List<byte @Nullable []> values = new ArrayList<>();
-        keys.forEach(key -> values.add(checkpoint.records().get(ByteBuffer.wrap(key))));
-        return values;
+        return new ModelHistory(checkpoint).readRecords(keys);
     }
 
     @Override
     public void scanRecords(RecordScan scan) {
         checkpoint.scanRecords(scan);
+    }
+
+    @Override
+    public void queryHistory(StoredHistory.Query query) {
+        try {
+            query.runQuery(new ModelHistory(checkpoint));
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
     }
 
     @Override

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.simulator.cluster;
 
 import com.nivaro.velocity.processor.format.RecordScan;
+import com.nivaro.velocity.processor.format.StoredHistory;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.simulator.filesystem.FileFault;
@@ -64,6 +65,14 @@ final class RealCheckpointStore implements CheckpointStore {
     public void scanRecords(RecordScan scan) {
         runQuery(store -> {
             store.scanRecords(scan);
+            return true;
+        });
+    }
+
+    @Override
+    public void queryHistory(StoredHistory.Query query) {
+        runQuery(store -> {
+            store.queryHistory(query);
             return true;
         });
     }

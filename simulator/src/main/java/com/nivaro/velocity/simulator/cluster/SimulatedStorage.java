@@ -12,6 +12,7 @@ import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.apply.EventReplay;
 import com.nivaro.velocity.processor.format.OutboxRecord;
 import com.nivaro.velocity.processor.format.RecordScan;
+import com.nivaro.velocity.processor.format.StoredHistory;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.processor.state.ReplicaFlag;
 import com.nivaro.velocity.raft.log.LogEntry;
@@ -146,6 +147,16 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
         cluster.countEvent("record_scans");
         runInBackground(5 * MILLISECOND, () -> {
             files.store.scanRecords(scan);
+            boolean isComplete = !drawFailure();
+            return () -> callback.accept(isComplete);
+        });
+    }
+
+    @Override
+    public void queryHistory(StoredHistory.Query query, Consumer<Boolean> callback) {
+        cluster.countEvent("history_queries");
+        runInBackground(5 * MILLISECOND, () -> {
+            files.store.queryHistory(query);
             boolean isComplete = !drawFailure();
             return () -> callback.accept(isComplete);
         });

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.storage.checkpoint;
 
 import com.nivaro.velocity.processor.format.RecordScan;
+import com.nivaro.velocity.processor.format.StoredHistory;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
@@ -112,6 +113,14 @@ public final class PartitionStore implements CheckpointContent, AutoCloseable {
     public void scanRecords(RecordScan scan) throws IOException {
         files.runLookup(current -> {
             current.history().scanEvents(scan);
+            return true;
+        });
+    }
+
+    /** Never waits for a checkpoint or a transfer. */
+    public void queryHistory(StoredHistory.Query query) throws IOException {
+        files.runLookup(current -> {
+            query.runQuery(current.history().openHistory());
             return true;
         });
     }

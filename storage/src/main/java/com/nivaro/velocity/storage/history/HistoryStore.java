@@ -3,6 +3,7 @@ package com.nivaro.velocity.storage.history;
 import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.format.RecordScan;
+import com.nivaro.velocity.processor.format.StoredHistory;
 import com.nivaro.velocity.processor.record.RecordCursor;
 import com.nivaro.velocity.processor.record.RecordGeneration;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
@@ -37,6 +38,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -123,7 +125,7 @@ public final class HistoryStore implements AutoCloseable {
             }
         }
         Iterator<byte @Nullable []> storedValues =
-                readStoredRecords(uncachedKeys).iterator();
+                readStoredRecords(uncachedKeys, new RecentBlock()).iterator();
         for (int i = 0; i < values.length; i++) {
             if (values[i] == null) {
                 values[i] = storedValues.next();
@@ -133,12 +135,11 @@ public final class HistoryStore implements AutoCloseable {
         return Arrays.asList(values);
     }
 
-    private List<byte @Nullable []> readStoredRecords(List<byte[]> keys) throws IOException {
+    private List<byte @Nullable []> readStoredRecords(List<byte[]> keys, RecentBlock recent) throws IOException {
         while (true) {
             long startCount = relocationCount.get();
             List<byte @Nullable []> values = new ArrayList<>(keys.size());
             long readCount = 0;
-            var recent = new RecentBlock();
             try (IndexLookup lookup = index.openLookup()) {
                 for (CandidateCursor candidates : lookup.findCandidates(keys)) {
                     values.add(findValue(candidates, keys.get(values.size()), recent));
@@ -160,6 +161,37 @@ public final class HistoryStore implements AutoCloseable {
         } catch (UncheckedIOException failure) {
             throw Objects.requireNonNull(failure.getCause());
         }
+    }
+
+    /** Returns a view for one query, which reads no block again to look up an event that it has listed. Not thread-safe. */
+    public StoredHistory openHistory() {
+        var blocks = new RecentBlock();
+        return new StoredHistory() {
+            @Override
+            public List<byte @Nullable []> readRecords(List<byte[]> keys) throws IOException {
+                return readStoredRecords(keys, blocks);
+            }
+
+            @Override
+            public void scanEvents(RecordScan scan) throws IOException {
+                HistoryStore.this.scanEvents(scan);
+            }
+
+            @Override
+            public long scanKeyEvents(KeyRange range, BiPredicate<byte[], byte[]> visitor) throws IOException {
+                return segments.scanKeyEvents(
+                        range,
+                        (_, array, keyLength, valueLength) -> visitor.test(
+                                Arrays.copyOf(array, keyLength),
+                                Arrays.copyOfRange(array, keyLength, keyLength + valueLength)),
+                        blocks);
+            }
+
+            @Override
+            public boolean scanOutcomes(BlockPosition start, OutcomeVisitor visitor) throws IOException {
+                return segments.scanOutcomes(start, visitor);
+            }
+        };
     }
 
     /** An update that changes no file; see {@link SegmentStore#loadDictionaries}. */

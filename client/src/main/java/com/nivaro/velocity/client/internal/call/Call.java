@@ -140,7 +140,7 @@ public record Call(
             int pinnedNodeId,
             Request.Decoder<T> decoder) {
         Request<T> request = new Request<>(Request.Kind.READ, type, partition, body, deadlineNanos, decoder);
-        request.readClass = readClass;
+        request.readClass = type.readsHistory() ? PartitionRoute.HISTORY_READ_CLASS : readClass;
         request.pinnedNodeId = pinnedNodeId;
         if (request.pinnedNodeId != NodeAddress.NO_NODE && !hasReplica(request.pinnedNodeId, partition)) {
             throw new VelocityException(

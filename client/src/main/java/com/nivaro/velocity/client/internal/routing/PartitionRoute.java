@@ -16,9 +16,13 @@ public final class PartitionRoute {
     private static final int BOUNDED_STALE = 1;
     private static final int MIN_POSITION = 2;
     private static final int SECONDARY_KEY = 4;
+
+    /** The class of the reads that scan the history, whatever their bounds. */
+    public static final int HISTORY_READ_CLASS = 8;
+
     private static final long LAG_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private static final int READ_CLASS_COUNT = 8;
+    private static final int READ_CLASS_COUNT = 9;
     private static final int REPLICA_COUNT = ClusterLayout.ZONE_COUNT;
     private static final long NOT_LAGGING = Long.MIN_VALUE;
     private static final int MAX_RETRIES_AT_FORMER_OWNER = 3;
@@ -54,6 +58,9 @@ public final class PartitionRoute {
 
     /** Returns a time that a healthy replica rarely needs. A secondary key may wait for a second commit and proofs. */
     static long getHedgeDelayNanos(int readClass) {
+        if (readClass == HISTORY_READ_CLASS) {
+            return TimeUnit.MILLISECONDS.toNanos(500);
+        }
         boolean isSecondary = (readClass & SECONDARY_KEY) != 0;
         if (isSecondary && (readClass & BOUNDED_STALE) == 0) {
             return TimeUnit.MILLISECONDS.toNanos(25);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.fuzz.FuzzTarget;
 import com.nivaro.velocity.processor.format.EventColumns;
+import com.nivaro.velocity.processor.format.StoredHistory;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
@@ -58,8 +59,11 @@ public final class SegmentStateTarget implements FuzzTarget {
             store.scanEvents(0, 2, 0, new ColumnVisitor());
             store.loadDictionaries(SegmentRecordTarget.PACER);
             for (DictionaryState dictionary : state.dictionaries()) {
-                store.listKeyEvents(
-                        dictionary.streamId(), Arrays.copyOf(dictionary.texts().tail(), 17), createVisitor(store));
+                byte[] key = Arrays.copyOf(dictionary.texts().tail(), 17);
+                store.scanKeyEvents(
+                        new StoredHistory.KeyRange(dictionary.streamId(), key, Long.MAX_VALUE, 0, 100),
+                        createVisitor(store),
+                        new RecentBlock());
             }
         } catch (DamagedStoreException damage) {
             assertThat(damage).hasMessageContaining(directory.toString());

@@ -1,3 +1,5 @@
+const EVENT_PAGE_SIZE = 20;
+
 let streams = [];
 let streamsSchemaVersion = null;
 let lookupCount = 0;
@@ -12,7 +14,11 @@ async function loadStreams(schemaVersion) {
 }
 
 function updateKeyNames() {
-  setOptions("lookup-key-name", streams.find(stream => stream.name === getElement("lookup-stream").value).keys);
+  setOptions("lookup-key-name", getSelectedStream().keys);
+}
+
+function getSelectedStream() {
+  return streams.find(stream => stream.name === getElement("lookup-stream").value);
 }
 
 /** Keeps the selection if it is among `names`. */
@@ -24,11 +30,15 @@ function setOptions(id, names) {
 async function lookUpKey() {
   const lookupNumber = ++lookupCount;
   const key = {key_name: getElement("lookup-key-name").value, key_value: getElement("lookup-key-value").value};
+  const stream = getSelectedStream();
   let content;
   try {
-    const path = `v1/streams/${encodeURIComponent(getElement("lookup-stream").value)}/keys/read`;
+    const path = `v1/streams/${encodeURIComponent(stream.name)}/keys/read`;
     const [answer] = (await requestJson(path, {keys: [key]})).results;
     content = answer.code ? [createElement("p", "error", answer.detail)] : createLookupResult(key, answer);
+    if (!answer.code && key.key_name === stream.keys[0]) {
+      content.push(await createEventList(stream.name, key.key_value));
+    }
   } catch (failure) {
     content = [createElement("p", "error", describeFailure(failure))];
   }
@@ -56,4 +66,36 @@ function createLookupResult(key, answer) {
     createElement("p", "muted",
       `As of ${new Date(answer.as_of).toISOString()}, at offset ${formatCount(offset)} of partition ${partition}`),
   ];
+}
+
+/** Returns the newest events of a primary key, with a button that adds older ones. */
+async function createEventList(streamName, key) {
+  const rows = createElement("tbody", "");
+  const header = createElement("tr", "", ...["Time", "Id", "Fields", "Outcome"].map(name => createElement("th", "", name)));
+  const note = createElement("p", "muted");
+  const button = Object.assign(createElement("button", "", "Older events"), {type: "button"});
+  let cursor;
+  async function addPage() {
+    button.disabled = true;
+    try {
+      const page = await requestJson(`v1/streams/${encodeURIComponent(streamName)}/events/list`, {key, limit: EVENT_PAGE_SIZE, cursor});
+      rows.append(...page.events.map(createEventRow));
+      cursor = page.cursor;
+      note.textContent = cursor || rows.children.length ? "" : "The key has no stored events.";
+    } catch (failure) {
+      note.textContent = describeFailure(failure);
+    }
+    button.disabled = false;
+    button.hidden = !cursor;
+  }
+  button.addEventListener("click", addPage);
+  await addPage();
+  return createElement("div", "events",
+    createElement("h3", "", "Events"), createElement("table", "", createElement("thead", "", header), rows), note, button);
+}
+
+function createEventRow(event) {
+  const fields = Object.entries(event.fields).slice(1).map(([name, value]) => `${name}=${value}`).join(" ");
+  const outcome = event.reason ? createBadge("warning", event.reason) : event.outcome ?? NO_VALUE;
+  return createElement("tr", "", ...[new Date(event.time).toISOString(), event.id, fields, outcome].map(cell => createElement("td", "", cell)));
 }

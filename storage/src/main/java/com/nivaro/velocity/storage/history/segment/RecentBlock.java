@@ -4,7 +4,9 @@ import com.nivaro.velocity.storage.history.segment.block.Block;
 import com.nivaro.velocity.storage.history.segment.block.BlockFile;
 import com.nivaro.velocity.storage.history.segment.block.BlockReader;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,12 @@ import org.jspecify.annotations.Nullable;
  * the page cache. Not thread-safe.
  */
 public final class RecentBlock {
+    private static final int MAX_RETAINED_BYTES = 4 << 20;
+
+    private record BlockKey(BlockFile file, int pageIndex) {}
+
+    private final Map<BlockKey, Block> retainedBlocks = new HashMap<>();
+    private int retainedBytes;
     private @Nullable BlockFile recentFile;
     private @Nullable Block block;
 
@@ -20,7 +28,19 @@ public final class RecentBlock {
 
     private int lastOriginalPage;
 
+    /** Keeps a block that a listing has read, for the lookups of its events. */
+    void retainBlock(BlockFile file, Block retained) {
+        if (retainedBytes < MAX_RETAINED_BYTES) {
+            retainedBytes += retained.length();
+            retainedBlocks.put(new BlockKey(file, retained.pageIndex()), retained);
+        }
+    }
+
     Block readBlock(BlockReader reader, BlockFile file, int pageIndex) throws IOException {
+        Block retained = retainedBytes == 0 ? null : retainedBlocks.get(new BlockKey(file, pageIndex));
+        if (retained != null) {
+            return retained;
+        }
         if (block == null || block.pageIndex() != pageIndex || !file.equals(recentFile)) {
             block = reader.readBlock(file, pageIndex);
             recentFile = file;

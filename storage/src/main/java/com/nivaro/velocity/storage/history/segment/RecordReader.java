@@ -1,7 +1,9 @@
 package com.nivaro.velocity.storage.history.segment;
 
 import com.nivaro.velocity.processor.format.EventColumns;
+import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.format.RecordScan;
+import com.nivaro.velocity.processor.format.StoredHistory;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
@@ -97,6 +99,33 @@ final class RecordReader {
                 record.clear();
                 group.writeValue(row, false, record);
                 visitor.visitUpdate(record.toByteArray());
+            }
+            return true;
+        });
+    }
+
+    /** Visits the outcome records of a permanent segment, and returns whether the visitor asks for more. */
+    boolean scanOutcomes(Segment segment, StoredHistory.BlockPosition start, StoredHistory.OutcomeVisitor visitor)
+            throws IOException {
+        return context.blocks().visitBlocks(segment.file(), start.pageIndex(), StoreContext.UNLIMITED, block -> {
+            if (!visitor.beginBlock(new StoredHistory.BlockPosition(
+                    start.storeId(), segment.id(), start.generation(), block.pageIndex()))) {
+                return false;
+            }
+            for (PackedBlocks.Item item : PackedBlocks.listItems(segment, block)) {
+                for (GroupDecoder group : GroupDecoder.openGroups(item.groups(), StoreContext.NO_TEXTS)) {
+                    for (int row = 0; row < group.getRowCount(); row++) {
+                        record.clear();
+                        group.writeKey(row, false, record);
+                        if (!record.isEmpty() && RecordKeys.isOutcomeKey(record.getArray())) {
+                            record.clear();
+                            group.writeValue(row, false, record);
+                            if (!visitor.visitOutcome(record.toByteArray())) {
+                                return false;
+                            }
+                        }
+                    }
+                }
             }
             return true;
         });

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.history.segment;
 
+import com.nivaro.velocity.processor.format.StoredHistory;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Pacer;
 import com.nivaro.velocity.storage.file.SpareFiles;
@@ -34,6 +35,10 @@ public final class SegmentStore implements Closeable {
     }
 
     private final StoreContext context;
+
+    /** Names this object in the positions of scans, because two replicas can continue one file differently. It is 0 until a scan needs it. */
+    private final AtomicLong instanceId = new AtomicLong();
+
     private long logIndex;
     private SegmentState prepared;
     private volatile SegmentState published;
@@ -234,19 +239,59 @@ public final class SegmentStore implements Closeable {
         }
     }
 
-    /**
-     * Visits the first versions of the events of a {@code text} primary key in the prepared state, newest first. Only the
-     * writing thread may call it. It takes a read for each block, and reads each dictionary that is not in
-     * memory and the blocks that were written after a dictionary without the key became full. It omits rewritten segments.
-     */
-    public void listKeyEvents(int streamId, byte[] primaryKey, RecordVisitor visitor) throws IOException {
-        for (DictionaryState dictionary : prepared.dictionaries().reversed()) {
-            if (dictionary.streamId() == streamId
-                    && !new KeyLists(context, dictionary, prepared.segments())
-                            .listEvents(prepared, primaryKey, visitor)) {
-                return;
+    /** See {@link StoredHistory#scanKeyEvents}. It adds the blocks that have those events to {@code retainedBlocks}. */
+    public long scanKeyEvents(StoredHistory.KeyRange range, RecordVisitor visitor, RecentBlock retainedBlocks)
+            throws IOException {
+        SegmentState state = published;
+        var scan = new KeyEventScan(context, state, range, visitor, retainedBlocks);
+        try {
+            for (Segment segment : scan.listSegments()) {
+                if (!scan.scanSegment(segment)) {
+                    return scan.getVisitedOffset();
+                }
+            }
+            return 0;
+        } catch (DamagedStoreException damage) {
+            if (published.equals(state)) {
+                throw damage;
+            }
+            // A file of the former state may have been deleted or recycled.
+            return scanKeyEvents(
+                    new StoredHistory.KeyRange(
+                            range.streamId(),
+                            range.primaryKey(),
+                            scan.getVisitedOffset(),
+                            range.cutoffTime(),
+                            range.maxReadCount()),
+                    visitor,
+                    retainedBlocks);
+        }
+    }
+
+    /** See {@link StoredHistory#scanOutcomes}. */
+    public boolean scanOutcomes(StoredHistory.BlockPosition start, StoredHistory.OutcomeVisitor visitor)
+            throws IOException {
+        long storeId = instanceId.updateAndGet(
+                id -> id != 0 ? id : context.saltSource().nextLong() | 1);
+        long firstSegmentId = start.storeId() == storeId ? start.segmentId() : 0;
+        SegmentState state = published;
+        for (Segment segment : state.segments()) {
+            if (segment.kind() != SegmentKind.PERMANENT || segment.id() < firstSegmentId) {
+                continue;
+            }
+            boolean isResumed = segment.id() == firstSegmentId && segment.file().generation() == start.generation();
+            var position = new StoredHistory.BlockPosition(
+                    storeId, segment.id(), segment.file().generation(), isResumed ? start.pageIndex() : 0);
+            try {
+                if (!readUnlessDropped(
+                        state, segment, true, records -> records.scanOutcomes(segment, position, visitor))) {
+                    return false;
+                }
+            } catch (RewrittenSegmentException _) {
+                return scanOutcomes(position, visitor);
             }
         }
+        return true;
     }
 
     /** Releases memory and descriptors. Lookups that are running complete. */

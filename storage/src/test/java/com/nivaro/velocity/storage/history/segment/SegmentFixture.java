@@ -3,6 +3,7 @@ package com.nivaro.velocity.storage.history.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.nivaro.velocity.processor.format.StoredHistory;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.storage.file.Directories;
@@ -149,8 +150,19 @@ final class SegmentFixture implements AutoCloseable {
     }
 
     List<TestRecord> listKeyEvents(int streamId, byte[] primaryKey) throws IOException {
+        return listKeyEvents(streamId, primaryKey, Integer.MAX_VALUE);
+    }
+
+    /** Resumes the scan after every {@code maxReadCount} reads. */
+    List<TestRecord> listKeyEvents(int streamId, byte[] primaryKey, int maxReadCount) throws IOException {
         List<TestRecord> records = new ArrayList<>();
-        store.listKeyEvents(streamId, primaryKey, collectInto(records));
+
+        for (long endOffset = Long.MAX_VALUE; endOffset > 0; ) {
+            endOffset = store.scanKeyEvents(
+                    new StoredHistory.KeyRange(streamId, primaryKey, endOffset, Long.MIN_VALUE, maxReadCount),
+                    collectInto(records),
+                    new RecentBlock());
+        }
         return records;
     }
 

@@ -113,6 +113,7 @@ class SegmentPropertyTest {
             fixture.store.scanEvents(chosen.streamId(), fromOffset, Long.MIN_VALUE, checker);
             checker.assertComplete();
             assertThat(fixture.listKeyEvents(chosen.streamId(), chosen.primaryKey()))
+                    .isEqualTo(fixture.listKeyEvents(chosen.streamId(), chosen.primaryKey(), 2))
                     .isEqualTo(events.reversed().stream()
                             .filter(event -> event.streamId() == chosen.streamId()
                                     && Arrays.equals(event.primaryKey(), chosen.primaryKey()))

@@ -13,9 +13,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
@@ -98,8 +100,23 @@ class SegmentRewriterTest {
                 assertThat(listRows(fixture)).isEqualTo(expected);
                 assertLookups(fixture, rows, expiredTime);
                 assertScans(fixture, source.firstVersions, expiredTime, random);
+                assertLists(fixture, source.firstVersions, random);
                 SegmentStore.verifyFiles(directory, fixture.store.getState(), _ -> true, SegmentFixture.PACER);
             }
+        }
+    }
+
+    private static void assertLists(
+            SegmentFixture fixture, List<RandomRecords.FirstVersion> events, SplittableRandom random)
+            throws IOException {
+        Set<TestRecord> kept = Set.copyOf(fixture.scanEvents(0, 0));
+        for (int count = 0; count < 5; count++) {
+            byte[] key = events.get(random.nextInt(events.size())).primaryKey();
+            assertThat(fixture.listKeyEvents(0, key, 1 + count * 5))
+                    .isEqualTo(events.reversed().stream()
+                            .filter(event -> kept.contains(event.record()) && Arrays.equals(event.primaryKey(), key))
+                            .map(RandomRecords.FirstVersion::record)
+                            .toList());
         }
     }
 

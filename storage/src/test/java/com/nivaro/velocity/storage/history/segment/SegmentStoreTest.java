@@ -301,6 +301,34 @@ class SegmentStoreTest {
     }
 
     @Test
+    void followsTheFormerLinksOfAKeyWhoseNewestBlockIsNotPublished() throws IOException {
+        List<TestRecord> first = events.createEvents(1, 7, 1, 1);
+        fixture.appendRecords(first);
+        fixture.appendRecords(events.createEvents(100_000, 100, 5000, 1));
+        try (var appender =
+                fixture.store.beginAppend(0, SegmentFixture.createSink((_, _) -> {}), SegmentFixture.PACER)) {
+            SegmentFixture.addRecords(appender, events.createEvents(20_000, 0, 20_000, 1));
+            long readCount = fixture.store.getReadCount();
+
+            assertThat(fixture.listKeyEvents(0, TestEvents.encodeUuid(7))).isEqualTo(first);
+            assertThat(fixture.listKeyEvents(0, TestEvents.encodeUuid(8))).isEmpty();
+            assertThat(fixture.store.getReadCount() - readCount).isLessThanOrEqualTo(3);
+        }
+    }
+
+    @Test
+    void readsARetiredDictionaryOnlyForItsFirstListing() throws IOException {
+        fixture.appendRecords(events.createEvents(100_000, 0, 50_000, 1));
+        fixture.commitState(fixture.store.prepareSealAll(SegmentFixture.PACER));
+        assertThat(fixture.listKeyEvents(0, TestEvents.encodeUuid(1))).hasSize(2);
+        long readCount = fixture.store.getReadCount();
+
+        assertThat(fixture.listKeyEvents(0, TestEvents.encodeUuid(123))).hasSize(2);
+        assertThat(fixture.store.getReadCount() - readCount).isLessThan(20);
+        assertThat(fixture.store.getDictionaryBytes()).isBetween(400_000L, 600_000L);
+    }
+
+    @Test
     void readsABlockOnceForConsecutiveEvents() throws IOException {
         fixture.appendRecords(events.createEvents(1000, 0, 500, 1));
         List<Map.Entry<Long, byte[]>> keysByAddress = new ArrayList<>();

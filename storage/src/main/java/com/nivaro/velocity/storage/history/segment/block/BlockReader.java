@@ -11,6 +11,7 @@ import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -64,6 +65,19 @@ public final class BlockReader implements Closeable {
             pageIndex = block.endPage();
         }
         return true;
+    }
+
+    /** Returns the blocks that have one of the pages from {@code firstPage} through {@code lastPage}, in one read if they fit. */
+    public List<Block> readBlocks(BlockFile file, int firstPage, int lastPage) throws IOException {
+        var scanner =
+                new BlockScanner(this, file, Math.min(lastPage - firstPage + 1, BlockScanner.MAX_REQUEST_PAGES), null);
+        List<Block> blocks = new ArrayList<>();
+        for (int pageIndex = firstPage;
+                pageIndex <= lastPage;
+                pageIndex = blocks.getLast().endPage()) {
+            blocks.add(scanner.readBlock(pageIndex));
+        }
+        return blocks;
     }
 
     /** Checks every committed page, and the content hash. */

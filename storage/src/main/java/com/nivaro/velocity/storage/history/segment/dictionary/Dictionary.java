@@ -1,13 +1,13 @@
 package com.nivaro.velocity.storage.history.segment.dictionary;
 
 import com.nivaro.velocity.storage.history.segment.column.RowBuffer;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The resident form of the dictionary to which a stream's open segment refers. It numbers texts in the order of their first
- * use, and has the newest block of each primary key. Confined to the writing thread.
+ * use, and has the newest block of each primary key. Confined to the writing thread, except where noted.
  */
 public final class Dictionary {
     public static final int NO_BLOCK = -1;
@@ -25,6 +25,8 @@ public final class Dictionary {
     private long[] hashes = {};
     private long valueBytes;
     private boolean isFull;
+    private boolean isReleased;
+    private volatile @Nullable HeadLog headLog;
 
     Dictionary(EntryArena arena, long hashSeed, long valueBytes, long maxValueBytes) {
         this.arena = arena;
@@ -74,12 +76,36 @@ public final class Dictionary {
         }
     }
 
-    /** Returns the entry of the {@code text} primary key. */
-    public KeyEntry findKey(byte[] primaryKey) {
-        byte[] padded = Arrays.copyOf(primaryKey, primaryKey.length + Long.BYTES);
-        int handle =
-                table.findEntry(table.computeHash(padded, 0, primaryKey.length), padded, 0, primaryKey.length, false);
+    /**
+     * Returns the published entry of the {@code text} primary key, or null once the memory has been released. Its newest block
+     * can be one that is not published. Thread-safe.
+     */
+    public synchronized @Nullable KeyEntry findKey(byte[] primaryKey) {
+        if (isReleased) {
+            return null;
+        }
+        int handle = table.findPublishedEntry(primaryKey);
         return handle == 0 ? KeyEntry.ABSENT : new KeyEntry(arena.getOrdinal(handle), arena.getNewestBlock(handle));
+    }
+
+    /**
+     * Returns an upper bound of the newest block below {@code endBlockNumber} that has the key with a published {@code ordinal}.
+     * It is exact if the append that is not published yet has that key, and began at or after that block. Thread-safe.
+     */
+    public int findEarlierBlock(int ordinal, int endBlockNumber) {
+        HeadLog log = headLog;
+        int handle;
+        synchronized (this) {
+            handle = isReleased ? 0 : arena.getHandle(ordinal);
+        }
+        return log == null || handle == 0 || log.firstBlockNumber < endBlockNumber
+                ? endBlockNumber - 1
+                : Math.min(endBlockNumber - 1, log.findBlockNumber(handle, endBlockNumber));
+    }
+
+    /** Reports that every block so far has been published. */
+    void clearHeadLog() {
+        headLog = null;
     }
 
     public int getNewestBlock(int handle) {
@@ -87,9 +113,19 @@ public final class Dictionary {
     }
 
     public void setNewestBlock(int handle, int blockNumber) {
-        if (handle != 0) {
-            arena.setNewestBlock(handle, blockNumber);
+        if (handle == 0) {
+            return;
         }
+        HeadLog log = headLog;
+        if (log == null) {
+            log = new HeadLog(blockNumber);
+            headLog = log;
+        }
+        int previousNumber = arena.getNewestBlock(handle);
+        if (previousNumber < log.firstBlockNumber) {
+            log.addEntry(handle, previousNumber);
+        }
+        arena.setNewestBlock(handle, blockNumber);
     }
 
     /** Returns whether the handles are nearly used up. */
@@ -110,7 +146,8 @@ public final class Dictionary {
         return valueBytes;
     }
 
-    void releaseMemory() {
+    synchronized void releaseMemory() {
+        isReleased = true;
         table.freeSlots();
         arena.releaseReference();
     }

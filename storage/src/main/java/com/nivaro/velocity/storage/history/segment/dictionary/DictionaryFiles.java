@@ -20,7 +20,7 @@ import java.util.List;
 public final class DictionaryFiles {
     private static final int HEADS_PER_ITEM = 32;
 
-    private interface TextVisitor {
+    interface TextVisitor {
         void visitText(int ordinal, byte[] array, int offset, int length);
     }
 
@@ -96,17 +96,6 @@ public final class DictionaryFiles {
         return heads;
     }
 
-    /** Returns the ordinal of {@code text}, or {@link Dictionary#NO_ORDINAL}. It reads the whole file. */
-    public int findOrdinal(DictionaryState state, byte[] text, Pacer pacer) throws IOException {
-        int[] found = {Dictionary.NO_ORDINAL};
-        visitTexts(state, pacer, (ordinal, array, offset, length) -> {
-            if (Arrays.equals(array, offset, offset + length, text, 0, text.length)) {
-                found[0] = ordinal;
-            }
-        });
-        return found[0];
-    }
-
     EntryArena readArena(DictionaryState state, Pacer pacer) throws IOException {
         EntryArena arena = new EntryArena();
         try {
@@ -141,7 +130,7 @@ public final class DictionaryFiles {
         output.writeBytes(block.array(), offset, content.getOffset() - offset);
     }
 
-    private void visitTexts(DictionaryState state, Pacer pacer, TextVisitor visitor) throws IOException {
+    void visitTexts(DictionaryState state, Pacer pacer, TextVisitor visitor) throws IOException {
         int[] count = {0};
         reader.visitBlocks(state.texts(), 0, pacer, block -> {
             ByteReader content = block.openContent();

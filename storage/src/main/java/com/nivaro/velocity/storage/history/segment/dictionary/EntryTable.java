@@ -6,6 +6,7 @@ import com.nivaro.velocity.processor.memory.NativeMemory;
 import com.nivaro.velocity.processor.memory.RawMemory;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 
 /**
  * An off-heap hash table from texts to the handles of an {@link EntryArena}, with linear probing. A slot is a handle
@@ -42,9 +43,27 @@ final class EntryTable {
 
     void ensureCapacity(int entryCount) {
         if (computeSlotCount(entryCount) > slotMask + 1) {
-            MemorySegment oldSlots = slots;
-            slots = buildSlots(entryCount);
-            NativeMemory.free(oldSlots);
+            synchronized (this) {
+                MemorySegment oldSlots = slots;
+                slots = buildSlots(entryCount);
+                NativeMemory.free(oldSlots);
+            }
+        }
+    }
+
+    /** Returns the handle of {@code text} if its entry is published, and otherwise 0. Any thread may call it until {@link #freeSlots}. */
+    synchronized int findPublishedEntry(byte[] text) {
+        int publishedCount = arena.getPublishedCount();
+        // Handles rise with ordinals.
+        int maxHandle = publishedCount == 0 ? 0 : arena.getHandle(publishedCount - 1);
+        byte[] padded = Arrays.copyOf(text, text.length + Long.BYTES);
+        long hash = computeHash(padded, 0, text.length);
+        for (int index = getHomeIndex(hash); ; index = (index + 1) & slotMask) {
+            index = findCandidate(hash, index);
+            int handle = getSlot(index) >>> TAG_BITS;
+            if (handle == 0 || (handle <= maxHandle && arena.hasText(handle, padded, 0, text.length))) {
+                return handle;
+            }
         }
     }
 

@@ -44,6 +44,7 @@ public final class ResidentDictionaries implements AutoCloseable {
     private final Map<Long, Dictionary> dictionariesById = new ConcurrentHashMap<>();
     private final ConcurrentNavigableMap<Long, EntryArena> expiringTextsById = new ConcurrentSkipListMap<>();
     private final AtomicReference<@Nullable ScannedTexts> scanned = new AtomicReference<>();
+    private final KeyDirectories keyDirectories;
     private volatile boolean hasRecentScan;
     private volatile boolean isClosed;
 
@@ -51,6 +52,11 @@ public final class ResidentDictionaries implements AutoCloseable {
         this.isMemoryShort = isMemoryShort;
         this.files = files;
         this.maxBytes = maxBytes;
+        keyDirectories = new KeyDirectories(files, () -> getCurrentMaxBytes() / 2);
+    }
+
+    public KeyDirectories getKeyDirectories() {
+        return keyDirectories;
     }
 
     public @Nullable Dictionary findDictionary(long id) {
@@ -104,7 +110,10 @@ public final class ResidentDictionaries implements AutoCloseable {
     /** The result is approximate unless the writing thread calls. */
     public long getAllocatedBytes() {
         ScannedTexts texts = scanned.get();
-        return getWrittenBytes() + getExpiringBytes() + (texts == null ? 0 : texts.arena.getAllocatedBytes());
+        return getWrittenBytes()
+                + getExpiringBytes()
+                + keyDirectories.getAllocatedBytes()
+                + (texts == null ? 0 : texts.arena.getAllocatedBytes());
     }
 
     /**
@@ -173,8 +182,10 @@ public final class ResidentDictionaries implements AutoCloseable {
         }
     }
 
-    /** Releases the scanned texts unless a scan has started since the last call. */
+    /** Follows each publication. Releases the scanned texts unless a scan has started since the last call. */
     public void releaseIdleTexts() {
+        dictionariesById.values().forEach(Dictionary::clearHeadLog);
+        keyDirectories.releaseIdleDirectories();
         if (!hasRecentScan) {
             releaseScannedTexts();
         }
@@ -184,6 +195,7 @@ public final class ResidentDictionaries implements AutoCloseable {
     @Override
     public void close() {
         isClosed = true;
+        keyDirectories.close();
         retainDictionaries(_ -> false);
         releaseScannedTexts();
     }
