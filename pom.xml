@@ -17,6 +17,7 @@
     <module>processor</module>
     <module>storage</module>
     <module>migration</module>
+    <module>object-store</module>
     <module>engine</module>
     <module>server</module>
     <module>checker</module>

@@ -4,7 +4,7 @@
 
 **Symptom.** `velocity backup` into the user's own directory, below one of root with mode 0711, failed with `permission denied`.
 
-**Cause.** `BackupDirectory.lockDirectory` syncs the parent in case it has just created the target, and a sync needs the permission to read.
+**Cause.** `BackupTarget.lockDirectory` syncs the parent in case it has just created the target, and a sync needs the permission to read.
 
 **Fix.** `Directories.syncParent` omits a parent that cannot be read.
 

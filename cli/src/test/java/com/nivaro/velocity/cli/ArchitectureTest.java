@@ -53,8 +53,9 @@ class ArchitectureTest {
         "engine, protocol raft processor",
         "storage, protocol raft processor",
         "migration, protocol raft processor storage",
+        "objectstore, storage",
         "server, protocol transport client raft processor engine storage",
-        "cli, protocol client processor server testkit ingest kafka"
+        "cli, protocol client processor storage objectstore server testkit ingest kafka"
     })
     void modulesDependOnlyOnTheListedModules(String module, String allowedModules) {
         noClasses()

@@ -25,7 +25,7 @@ final class PathArgumentsTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "backup s3://bucket/path",
+                "backup gs://bucket/path",
                 "backup s3:/bucket/path",
                 "backup operator@host.invalid:/backups",
                 "backup operator@host.invalid:backups",

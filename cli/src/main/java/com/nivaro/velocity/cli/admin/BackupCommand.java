@@ -2,13 +2,15 @@ package com.nivaro.velocity.cli.admin;
 
 import com.nivaro.velocity.cli.common.ClientCommand;
 import com.nivaro.velocity.cli.common.ClusterOptions;
+import com.nivaro.velocity.cli.common.StoreOptions;
 import com.nivaro.velocity.cli.common.TextTable;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.server.backup.BackupRun;
 import com.nivaro.velocity.server.backup.BackupSummary;
 import com.nivaro.velocity.server.restore.StoredBackups;
+import com.nivaro.velocity.storage.backup.BackupTarget;
+import com.nivaro.velocity.storage.backup.ObjectStore;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -46,19 +48,35 @@ public final class BackupCommand implements Callable<Integer> {
                     "Report a status problem if no backup follows within this time; 0s keeps the previous limit, if any (default: 26h).")
     private Duration maxAge = BackupRun.Options.DEFAULT_MAX_AGE;
 
-    @Parameters(paramLabel = "TARGET", arity = "0..1", description = "A directory, which is created if absent.")
-    private @Nullable Path target;
+    @Mixin
+    private StoreOptions store = new StoreOptions();
+
+    @Option(names = "--no-encryption", description = "Write to a bucket without --key-file.")
+    private boolean allowsPlaintext;
+
+    @Parameters(
+            paramLabel = "TARGET",
+            arity = "0..1",
+            converter = StoreOptions.LocationConverter.class,
+            description = "A directory, which is created if absent, or s3://BUCKET/PATH.")
+    private @Nullable String target;
 
     /** The arguments of every command that reads existing backups. */
     static final class TargetOptions {
-        @Parameters(paramLabel = "TARGET", description = "The directory of the backups.")
-        private Path target = Path.of("");
+        @Parameters(
+                paramLabel = "TARGET",
+                converter = StoreOptions.LocationConverter.class,
+                description = "The directory or s3://BUCKET/PATH of the backups.")
+        private String target = "";
+
+        @Mixin
+        private StoreOptions store = new StoreOptions();
 
         @Option(names = "--json", description = "Print the result as JSON.")
         private boolean isJson;
 
-        StoredBackups openBackups() {
-            return new StoredBackups(target);
+        StoredBackups openBackups() throws IOException {
+            return new StoredBackups(store.openStore(target));
         }
 
         void printResult(ObjectNode result) {
@@ -75,10 +93,15 @@ public final class BackupCommand implements Callable<Integer> {
         if (mebibytesPerSecond < 1) {
             throw new IllegalArgumentException("rate=%s must be at least 1".formatted(mebibytesPerSecond));
         }
+        if (StoreOptions.isBucket(target) && !store.hasKey() && !allowsPlaintext) {
+            throw new IllegalArgumentException(
+                    "a backup to a bucket needs --key-file, or else --no-encryption; create a key with `openssl rand -base64 32`");
+        }
         var options = new BackupRun.Options(
                 cluster.createClientTls(), (long) mebibytesPerSecond << 20, maxAge, System.err::println);
-        try (VelocityClient client = cluster.connectClient(Duration.ofSeconds(10))) {
-            BackupRun.Result result = new BackupRun(client, target, options).takeBackup();
+        try (ObjectStore objects = store.openStore(target);
+                VelocityClient client = cluster.connectClient(Duration.ofSeconds(10))) {
+            BackupRun.Result result = new BackupRun(client, new BackupTarget(objects), options).takeBackup();
             printResult(
                     describeBackup("complete", result.backup()).put("copied_bytes", result.copiedBytes()),
                     cluster.isJson());

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.cli.admin;
 
 import com.nivaro.velocity.cli.common.ClusterShapeOptions;
+import com.nivaro.velocity.cli.common.StoreOptions;
 import com.nivaro.velocity.server.backup.BackupSummary;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.restore.NodeRestore;
@@ -61,8 +62,15 @@ public final class RestoreCommand implements Callable<Integer> {
     @Mixin
     private ClusterShapeOptions shape = new ClusterShapeOptions();
 
-    @Parameters(paramLabel = "SOURCE", arity = "0..1", description = "The directory of the backups.")
-    private @Nullable Path source;
+    @Mixin
+    private StoreOptions store = new StoreOptions();
+
+    @Parameters(
+            paramLabel = "SOURCE",
+            arity = "0..1",
+            converter = StoreOptions.LocationConverter.class,
+            description = "The directory or s3://BUCKET/PATH of the backups.")
+    private @Nullable String source;
 
     @Override
     public Integer call() throws IOException {
@@ -70,7 +78,7 @@ public final class RestoreCommand implements Callable<Integer> {
             throw new ParameterException(
                     Objects.requireNonNull(spec).commandLine(), "give SOURCE and one of --directory and --config");
         }
-        NodeRestore restore = new StoredBackups(source).openBackup(id);
+        NodeRestore restore = new StoredBackups(store.openStore(source)).openBackup(id);
         if (!allowsNewDecisionIds) {
             restore.requireStableDecisionIds();
         }

@@ -11,8 +11,10 @@ import com.nivaro.velocity.server.network.ChannelStreams;
 import com.nivaro.velocity.server.network.peer.NodeHello;
 import com.nivaro.velocity.server.network.peer.NodeSocket;
 import com.nivaro.velocity.server.threads.PeriodicTask;
-import com.nivaro.velocity.storage.backup.BackupDirectory;
 import com.nivaro.velocity.storage.backup.BackupReceiver;
+import com.nivaro.velocity.storage.backup.BackupTarget;
+import com.nivaro.velocity.storage.backup.ObjectStoreException;
+import com.nivaro.velocity.storage.backup.ParallelTasks;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.transport.NettyTransport;
 import io.netty.channel.EventLoopGroup;
@@ -46,7 +48,7 @@ final class BackupDownload {
     BackupDownload(
             BackupTicket ticket,
             List<NodeAddress> nodeByPartition,
-            BackupDirectory target,
+            BackupTarget target,
             BackupRun.Options options,
             BackupSources sources) {
         this.ticket = ticket;
@@ -72,7 +74,10 @@ final class BackupDownload {
             partitionsByNode
                     .keySet()
                     .forEach(node -> PeriodicTask.scheduleTask(
-                            scheduler, () -> sendKeepAlive(loops, node), keepAliveInterval, keepAliveInterval));
+                            scheduler,
+                            () -> sendNotice(loops, node, BackupServer.KEEP_ALIVE_PARTITION),
+                            keepAliveInterval,
+                            keepAliveInterval));
             List<Future<?>> tasks = new ArrayList<>();
             partitionsByNode.forEach(
                     (node, partitions) -> tasks.add(pool.submit(() -> downloadPartitions(loops, node, partitions))));
@@ -80,7 +85,7 @@ final class BackupDownload {
             while (!pool.awaitTermination(PROGRESS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
                 progressListener.run();
             }
-            BackgroundTasks.requireSuccess(tasks);
+            ParallelTasks.requireSuccess(tasks);
             return List.copyOf(resultByPartition.values());
         } finally {
             pool.shutdownNow();
@@ -103,10 +108,10 @@ final class BackupDownload {
                 .sum();
     }
 
-    /** The node gets no other input while a partition is verified. */
-    private void sendKeepAlive(EventLoopGroup loops, NodeAddress node) {
+    /** Sends a HELLO that downloads nothing. A node gets no other input while a partition is verified or uploaded. */
+    private void sendNotice(EventLoopGroup loops, NodeAddress node, int partition) {
         try (ChannelStreams streams = ChannelStreams.connect(loops, node, options.tls())) {
-            sendHello(streams, ticket, BackupServer.KEEP_ALIVE_PARTITION);
+            sendHello(streams, ticket, partition);
         } catch (IOException | MalformedDataException _) {
             // The download reports a failure of the node.
         }
@@ -129,6 +134,9 @@ final class BackupDownload {
                 sendHello(streams, ticket, partition);
                 resultByPartition.put(
                         partition, receiver.receivePartition(partition, streams.getInput(), streams.getOutput()));
+            } catch (ObjectStoreException failure) {
+                sendNotice(loops, node, BackupServer.RELEASE_PARTITION);
+                throw failure;
             } catch (IOException | MalformedDataException failure) {
                 if (failure instanceof DamagedStoreException) {
                     sources.recordDamage(partition, node.id());

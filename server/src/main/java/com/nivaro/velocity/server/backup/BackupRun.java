@@ -16,8 +16,8 @@ import com.nivaro.velocity.protocol.frame.BackupStep;
 import com.nivaro.velocity.protocol.frame.BackupTicket;
 import com.nivaro.velocity.server.metadata.FirstLevelMetadata;
 import com.nivaro.velocity.storage.backup.BackupCatalog;
-import com.nivaro.velocity.storage.backup.BackupDirectory;
 import com.nivaro.velocity.storage.backup.BackupReceiver;
+import com.nivaro.velocity.storage.backup.BackupTarget;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.IoErrorKind;
 import java.io.IOException;
@@ -56,7 +56,7 @@ public final class BackupRun {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final VelocityClient client;
-    private final BackupDirectory target;
+    private final BackupTarget target;
     private final Options options;
     private final BackupSources sources = new BackupSources();
     private Duration stepTimeout = FIRST_STEP_TIMEOUT;
@@ -84,13 +84,17 @@ public final class BackupRun {
     public record Result(BackupSummary backup, long copiedBytes) {}
 
     public BackupRun(VelocityClient client, Path targetDirectory, Options options) {
+        this(client, new BackupTarget(targetDirectory), options);
+    }
+
+    public BackupRun(VelocityClient client, BackupTarget target, Options options) {
         this.client = client;
-        target = new BackupDirectory(targetDirectory);
+        this.target = target;
         this.options = options;
     }
 
     public Result takeBackup() throws IOException, InterruptedException {
-        try (var _ = target.lockDirectory()) {
+        try (var _ = target.lockTarget()) {
             requireSameCluster();
             int failureCount = 0;
             int conflictCount = 0;
@@ -102,7 +106,7 @@ public final class BackupRun {
                             && IoErrorKind.classifyFailure(failure) == IoErrorKind.NO_SPACE) {
                         throw new IOException(
                                 "%s is full; free space, for example with `velocity backup prune`, and repeat the command"
-                                        .formatted(target.root()),
+                                        .formatted(describeFullLocation()),
                                 failure);
                     }
                     if (!isRetryable(failure)) {
@@ -127,6 +131,12 @@ public final class BackupRun {
         }
     }
 
+    private String describeFullLocation() {
+        return target.getStore().findLocalPath("") != null
+                ? target.toString()
+                : "%s or the temporary directory %s".formatted(target, System.getProperty("java.io.tmpdir"));
+    }
+
     /** The delay is random, because backups that have aborted each other would otherwise start together again. */
     private void waitAfterConflict(Exception failure, int conflictCount) throws InterruptedException {
         long delayMillis = RANDOM.nextLong(CONFLICT_BACKOFF_MILLIS << Math.min(conflictCount, MAX_BACKOFF_EXPONENT));
@@ -149,7 +159,7 @@ public final class BackupRun {
                 UUID storedClusterId = target.readCatalog(id).clusterId();
                 if (!storedClusterId.equals(clusterId)) {
                     throw new IOException("%s holds backups of cluster_id=%s; use another directory for cluster_id=%s"
-                            .formatted(target.root(), storedClusterId, clusterId));
+                            .formatted(target, storedClusterId, clusterId));
                 }
                 return;
             } catch (DamagedStoreException damage) {

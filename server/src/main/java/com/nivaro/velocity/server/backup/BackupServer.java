@@ -51,6 +51,9 @@ public final class BackupServer implements AutoCloseable {
     /** A HELLO for this partition downloads nothing, and restarts the {@link #IDLE_TIMEOUT} of its ticket. */
     static final int KEEP_ALIVE_PARTITION = Limits.MAX_PARTITION_COUNT;
 
+    /** A HELLO for this partition deletes the files of its ticket. A node of release 0.3.0 refuses it. */
+    static final int RELEASE_PARTITION = KEEP_ALIVE_PARTITION + 1;
+
     /** Counts the cuts whose download has not begun or has failed. Only these are evicted. */
     private static final int MAX_BACKUP_COUNT = 2;
 
@@ -145,6 +148,13 @@ public final class BackupServer implements AutoCloseable {
             return streams -> {
                 recordUse(ticket);
                 streams.close();
+            };
+        }
+        if (partition == RELEASE_PARTITION) {
+            List<BackupSnapshot> released = removeSnapshots(ticket);
+            return streams -> {
+                streams.close();
+                expiryThread.execute(() -> deleteSnapshots(released));
             };
         }
         beginDownload(ticket, partition);
@@ -278,6 +288,11 @@ public final class BackupServer implements AutoCloseable {
     private synchronized @Nullable BackupSnapshot removeSnapshot(BackupTicket ticket, int partition) {
         RetainedFiles files = filesByTicket.get(ticket);
         return files == null ? null : files.snapshotByPartition.remove(partition);
+    }
+
+    private synchronized List<BackupSnapshot> removeSnapshots(BackupTicket ticket) {
+        RetainedFiles files = filesByTicket.remove(ticket);
+        return files == null ? List.of() : List.copyOf(files.snapshotByPartition.values());
     }
 
     private synchronized void recordUse(BackupTicket ticket) {

@@ -11,7 +11,6 @@ import com.nivaro.velocity.protocol.ServiceHistory;
 import com.nivaro.velocity.raft.FoundingReplicas;
 import com.nivaro.velocity.raft.RestoredReplicas;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
-import com.nivaro.velocity.server.backup.BackgroundTasks;
 import com.nivaro.velocity.server.backup.BackupSettings;
 import com.nivaro.velocity.server.backup.BackupSummary;
 import com.nivaro.velocity.server.config.ConfigException;
@@ -25,7 +24,8 @@ import com.nivaro.velocity.server.storage.MetadataFile;
 import com.nivaro.velocity.server.storage.NodeRecovery;
 import com.nivaro.velocity.server.storage.StoredPartition;
 import com.nivaro.velocity.storage.backup.BackupCatalog;
-import com.nivaro.velocity.storage.backup.BackupDirectory;
+import com.nivaro.velocity.storage.backup.BackupTarget;
+import com.nivaro.velocity.storage.backup.ParallelTasks;
 import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
 import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
 import com.nivaro.velocity.storage.file.Directories;
@@ -37,15 +37,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -56,12 +51,11 @@ public final class NodeRestore {
     private static final String MARKER_NAME = "restore-incomplete";
 
     /** Each thread holds the windows of one partition in memory. */
-    private static final int THREAD_COUNT = 4;
+    private static final int THREAD_COUNT = Math.max(4, Runtime.getRuntime().availableProcessors());
 
-    /** No request competes for the disk. */
     private static final long CLUSTER_ID_SUFFIX_MASK = (1L << 48) - 1;
 
-    private final BackupDirectory source;
+    private final BackupTarget source;
     private final BackupCatalog catalog;
     private final BackupSettings settings;
     private final Schema schema;
@@ -71,7 +65,7 @@ public final class NodeRestore {
     /** No earlier restore can have used this id. */
     private @Nullable UUID createdClusterId;
 
-    NodeRestore(BackupDirectory source, BackupCatalog catalog) {
+    NodeRestore(BackupTarget source, BackupCatalog catalog) {
         this.source = source;
         this.catalog = catalog;
         BackupSettings stored = BackupSettings.decode(catalog.settings());
@@ -192,17 +186,10 @@ public final class NodeRestore {
     private Map<Integer, StoredPartition> restorePartitions(
             NodeConfig config, CheckpointStorage storage, Consumer<String> progressListener) throws IOException {
         Map<Integer, StoredPartition> partitions = new ConcurrentHashMap<>();
-        List<Future<?>> tasks = new ArrayList<>();
-        try (ExecutorService pool = Executors.newFixedThreadPool(THREAD_COUNT)) {
-            for (int partition : config.getPartitions()) {
-                tasks.add(pool.submit(() -> {
-                    partitions.put(partition, restorePartition(storage, partition));
-                    progressListener.accept("node %s: restored partition %s".formatted(config.nodeId(), partition));
-                    return partition;
-                }));
-            }
-        }
-        BackgroundTasks.requireSuccess(tasks);
+        ParallelTasks.runForEach(config.getPartitions(), THREAD_COUNT, partition -> {
+            partitions.put(partition, restorePartition(storage, partition));
+            progressListener.accept("node %s: restored partition %s".formatted(config.nodeId(), partition));
+        });
         return partitions;
     }
 

@@ -16,7 +16,7 @@ import com.nivaro.velocity.server.network.ChannelStreams;
 import com.nivaro.velocity.server.network.peer.NodeHello;
 import com.nivaro.velocity.server.network.peer.NodeSocket;
 import com.nivaro.velocity.server.storage.StoredPartition;
-import com.nivaro.velocity.storage.backup.BackupDirectory;
+import com.nivaro.velocity.storage.backup.BackupTarget;
 import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
 import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
 import com.nivaro.velocity.transport.NettyTransport;
@@ -60,7 +60,7 @@ final class BackupKeepAliveTest {
             var download = new BackupDownload(
                     TICKET,
                     List.of(node),
-                    new BackupDirectory(directory),
+                    new BackupTarget(directory),
                     new BackupRun.Options(null, 1, _ -> {}),
                     new BackupSources());
             Future<?> run = command.submit(() -> download.downloadFiles(Duration.ofMillis(10), () -> {}));

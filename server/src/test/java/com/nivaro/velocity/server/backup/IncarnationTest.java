@@ -28,6 +28,7 @@ import com.nivaro.velocity.server.creation.NodeCalls;
 import com.nivaro.velocity.server.creation.RestoredMap;
 import com.nivaro.velocity.server.network.peer.NodeHello;
 import com.nivaro.velocity.server.restore.StoredBackups;
+import com.nivaro.velocity.storage.backup.ParallelTasks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -582,7 +583,7 @@ final class IncarnationTest {
     /** Starts the nodes in parallel, because each waits for the others. */
     private static void startNodes(InProcessCluster cluster, List<Integer> nodeIds) throws Exception {
         try (ExecutorService pool = Executors.newCachedThreadPool()) {
-            BackgroundTasks.requireSuccess(pool.invokeAll(
+            ParallelTasks.requireSuccess(pool.invokeAll(
                     nodeIds.stream()
                             .<Callable<Integer>>map(nodeId -> () -> {
                                 cluster.startNode(nodeId);

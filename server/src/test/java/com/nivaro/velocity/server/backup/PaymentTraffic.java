@@ -11,6 +11,7 @@ import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.StoredEvent;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.server.InProcessCluster;
+import com.nivaro.velocity.storage.backup.ParallelTasks;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -117,7 +118,7 @@ public final class PaymentTraffic implements AutoCloseable {
     public void close() throws IOException {
         isStopped = true;
         senders.close();
-        BackgroundTasks.requireSuccess(tasks);
+        ParallelTasks.requireSuccess(tasks);
     }
 
     private static void assertAggregates(

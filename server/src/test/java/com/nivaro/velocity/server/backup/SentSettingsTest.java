@@ -7,7 +7,7 @@ import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.frame.BackupStep;
 import com.nivaro.velocity.protocol.frame.BackupTicket;
 import com.nivaro.velocity.server.InProcessCluster;
-import com.nivaro.velocity.storage.backup.BackupDirectory;
+import com.nivaro.velocity.storage.backup.BackupTarget;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -36,7 +36,7 @@ final class SentSettingsTest {
             var download = new BackupDownload(
                     ticket,
                     List.of(node, node),
-                    new BackupDirectory(target),
+                    new BackupTarget(target),
                     new BackupRun.Options(null, 1L << 30, _ -> {}),
                     new BackupSources());
 

@@ -12,12 +12,10 @@ import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 
 /**
  * A file of a backup. Backups share it for as long as their sources offer a file with the same name and fingerprint.
@@ -45,29 +43,16 @@ public record BackupFile(String name, long byteCount, long fingerprint, int chec
         }
     }
 
-    /** Copies {@code path} to {@code output}, and returns its CRC-32C. */
-    static int copyContent(Path path, OutputStream output) throws IOException {
-        var checksum = new CRC32C();
-        byte[] block = new byte[Pacer.STEP_BYTES];
-        try (InputStream input = Files.newInputStream(path)) {
-            for (int length = input.read(block); length >= 0; length = input.read(block)) {
-                checksum.update(block, 0, length);
-                output.write(block, 0, length);
-            }
+    static int computeChecksum(Path path) throws IOException {
+        try (var input = new CheckedInputStream(Files.newInputStream(path), new CRC32C())) {
+            copyStream(input, OutputStream.nullOutputStream());
+            return (int) input.getChecksum().getValue();
         }
-        return (int) checksum.getValue();
     }
 
     /** Returns the stored name of a file without its last part, which is the checksum or {@code partial}. */
     static String formatStem(String name, long fingerprint) {
         return String.format(Locale.ROOT, "%s.%016x.", name.replace('/', '_'), fingerprint);
-    }
-
-    /** Returns a mutable map from the name of each file in its checkpoint to its stored name. */
-    static Map<String, String> listStoredNames(List<BackupFile> files) {
-        Map<String, String> storedNames = new HashMap<>();
-        files.forEach(file -> storedNames.put(file.name, file.getStoredName()));
-        return storedNames;
     }
 
     static BackupFile readFrom(ByteReader in) {
@@ -84,23 +69,28 @@ public record BackupFile(String name, long byteCount, long fingerprint, int chec
         return formatStem(name, fingerprint) + HexFormat.of().toHexDigits(checksum);
     }
 
-    /** Copies this file from {@code directory} to {@code output}; the exception names it if it is not intact. */
-    void copyVerified(Path directory, OutputStream output) throws IOException {
-        Path path = directory.resolve(getStoredName());
-        requireSize(directory);
-        if (copyContent(path, output) != checksum) {
-            throw new DamagedStoreException(path + " fails its checksum");
+    /** Copies this file's {@code content} to {@code output}; the exception names {@code location} if it is not intact. */
+    void copyVerified(InputStream content, OutputStream output, String location) throws IOException {
+        var input = new CheckedInputStream(content, new CRC32C());
+        requireSize(copyStream(input, output), location);
+        if ((int) input.getChecksum().getValue() != checksum) {
+            throw new DamagedStoreException(location + " fails its checksum");
         }
     }
 
-    void requireSize(Path directory) throws IOException {
-        Path path = directory.resolve(getStoredName());
-        if (!Files.exists(path)) {
-            throw new DamagedStoreException(path + " is missing");
+    void requireSize(long storedBytes, String location) throws IOException {
+        if (storedBytes != byteCount) {
+            throw new DamagedStoreException("%s has %s bytes, expected %s".formatted(location, storedBytes, byteCount));
         }
-        if (Files.size(path) != byteCount) {
-            throw new DamagedStoreException(
-                    "%s has %s bytes, expected %s".formatted(path, Files.size(path), byteCount));
+    }
+
+    private static long copyStream(InputStream input, OutputStream output) throws IOException {
+        byte[] block = new byte[Pacer.STEP_BYTES];
+        long copiedBytes = 0;
+        for (int length = input.read(block); length >= 0; length = input.read(block)) {
+            output.write(block, 0, length);
+            copiedBytes += length;
         }
+        return copiedBytes;
     }
 }

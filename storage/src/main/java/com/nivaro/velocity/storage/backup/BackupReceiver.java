@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -27,12 +28,16 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Copies into a backup directory those files of a {@link BackupSnapshot} that it lacks. One thread uses it at a time. */
+/**
+ * Copies into a target those files of a {@link BackupSnapshot} that it lacks. For a bucket or an encrypted target, the
+ * new files of one partition pass through a {@link StagingDirectory}. One thread uses it at a time.
+ */
 public final class BackupReceiver {
     private static final String PARTIAL_SUFFIX = "partial";
+    private static final int UPLOAD_THREAD_COUNT = 4;
     private static final Pattern STORED_NAME = Pattern.compile("(.+\\.[0-9a-f]{16}\\.)([0-9a-f]{8}|partial)");
 
-    private final BackupDirectory target;
+    private final BackupTarget target;
     private final Pacer pacer;
     private final AtomicLong reusedBytes = new AtomicLong();
 
@@ -49,7 +54,7 @@ public final class BackupReceiver {
         }
     }
 
-    public BackupReceiver(BackupDirectory target, long bytesPerSecond) {
+    public BackupReceiver(BackupTarget target, long bytesPerSecond) {
         this.target = target;
         pacer = new Pacer(bytesPerSecond);
     }
@@ -75,29 +80,38 @@ public final class BackupReceiver {
             }
             byte[] settings = listing.readSizedBytes();
             List<Offer> offers = listing.readList(in -> new Offer(TransferFile.readFrom(in), in.readLong()));
-            return new Result(settings, receiveFiles(stream, partition, offers));
+            Path directory = target.getStore().findLocalPath(BackupTarget.formatObjectName(partition, ""));
+            if (directory != null) {
+                return new Result(
+                        settings,
+                        receiveFiles(stream, partition, offers, PrivateFiles.createDirectories(directory), false));
+            }
+            try (var staging = new StagingDirectory()) {
+                return new Result(settings, receiveFiles(stream, partition, offers, staging.getPath(), true));
+            }
         } catch (MalformedDataException cause) {
             throw new IOException("malformed backup transfer: " + cause.getMessage(), cause);
         }
     }
 
-    static boolean isStoredFile(Path path) {
-        return STORED_NAME.matcher(path.getFileName().toString()).matches();
+    static boolean isStoredName(String name) {
+        return STORED_NAME.matcher(name).matches();
     }
 
-    private List<BackupFile> receiveFiles(TransferStream stream, int partition, List<Offer> offers) throws IOException {
-        Path directory = PrivateFiles.createDirectories(target.getPartitionDirectory(partition));
-        Map<String, Path> completePathByStem = listCompleteFiles(directory);
+    private List<BackupFile> receiveFiles(
+            TransferStream stream, int partition, List<Offer> offers, Path directory, boolean isStaged)
+            throws IOException {
+        Map<String, Long> sizeByName = target.listFiles(partition);
+        Map<String, String> completeNameByStem = listCompleteNames(sizeByName.keySet());
         List<BackupFile> files = new ArrayList<>();
         List<Offer> missingOffers = new ArrayList<>();
         var requests = new ByteWriter();
         for (Offer offer : offers) {
-            Path path = completePathByStem.get(offer.getStem());
+            String name = completeNameByStem.get(offer.getStem());
             boolean isMissing = true;
-            if (path != null && Files.size(path) == offer.file.byteCount()) {
-                String checksum =
-                        path.getFileName().toString().substring(offer.getStem().length());
-                files.add(offer.withChecksum(HexFormat.fromHexDigits(checksum)));
+            if (name != null && sizeByName.getOrDefault(name, -1L) == offer.file.byteCount()) {
+                files.add(offer.withChecksum(
+                        HexFormat.fromHexDigits(name.substring(offer.getStem().length()))));
                 reusedBytes.addAndGet(offer.file.byteCount());
                 isMissing = false;
             } else {
@@ -109,50 +123,75 @@ public final class BackupReceiver {
         for (Offer offer : missingOffers) {
             offer.file.receiveContent(stream, directory.resolve(offer.getStem() + PARTIAL_SUFFIX), pacer);
         }
+        List<BackupFile> newFiles = new ArrayList<>();
         // Verifying a large file between two others could exceed the sender's timeout.
-        try {
-            verifyNewFiles(partition, files, missingOffers);
+        try (CheckpointLinks links = linkReusedFiles(partition, files)) {
+            verifyNewFiles(partition, links, directory, missingOffers);
         } catch (DamagedStoreException cause) {
             stream.reportResult(false);
             throw new DamagedStoreException("the node's checkpoint is damaged: " + cause.getMessage(), cause);
         }
         for (Offer offer : missingOffers) {
-            files.add(completeFile(directory, offer));
+            newFiles.add(completeFile(directory, offer));
         }
         Directories.syncPath(directory);
         stream.reportResult(true);
+        if (isStaged) {
+            uploadFiles(partition, directory, newFiles);
+        }
+        files.addAll(newFiles);
         return files;
     }
 
+    /** Damage in the target is not the node's. */
+    private CheckpointLinks linkReusedFiles(int partition, List<BackupFile> files) throws IOException {
+        try {
+            return CheckpointLinks.createLinks(target, partition, files);
+        } catch (DamagedStoreException cause) {
+            throw new ObjectStoreException(cause.getMessage() + "; delete it, and repeat the command", cause);
+        }
+    }
+
     /** Verifies the files' own checksums, so that damage on the node's disk never enters a backup. */
-    private void verifyNewFiles(int partition, List<BackupFile> reusedFiles, List<Offer> newOffers) throws IOException {
-        Map<String, String> storedNames = BackupFile.listStoredNames(reusedFiles);
-        Set<String> reusedNames = Set.copyOf(storedNames.keySet());
-        newOffers.forEach(offer -> storedNames.put(offer.file.name(), offer.getStem() + PARTIAL_SUFFIX));
-        try (var links = CheckpointLinks.createLinks(target.getPartitionDirectory(partition), storedNames)) {
-            FileVerifier.verifyFiles(
-                    links.directory(), partition, name -> !reusedNames.contains(name), new Pacer(Long.MAX_VALUE));
-            if (storedNames.containsKey(BackupFile.ENTRIES_NAME)) {
-                ChunkFile.readChunks(links.directory().resolve(BackupFile.ENTRIES_NAME), _ -> {});
-            }
+    private static void verifyNewFiles(int partition, CheckpointLinks links, Path directory, List<Offer> newOffers)
+            throws IOException {
+        Set<String> newNames = new HashSet<>();
+        for (Offer offer : newOffers) {
+            newNames.add(offer.file.name());
+            links.addLink(offer.file.name(), directory.resolve(offer.getStem() + PARTIAL_SUFFIX));
+        }
+        FileVerifier.verifyFiles(links.directory(), partition, newNames::contains, new Pacer(Long.MAX_VALUE));
+        if (newNames.contains(BackupFile.ENTRIES_NAME)) {
+            ChunkFile.readChunks(links.directory().resolve(BackupFile.ENTRIES_NAME), _ -> {});
         }
     }
 
     private static BackupFile completeFile(Path directory, Offer offer) throws IOException {
         Path path = directory.resolve(offer.getStem() + PARTIAL_SUFFIX);
-        BackupFile file = offer.withChecksum(BackupFile.copyContent(path, OutputStream.nullOutputStream()));
+        BackupFile file = offer.withChecksum(BackupFile.computeChecksum(path));
         Files.move(path, directory.resolve(file.getStoredName()), StandardCopyOption.ATOMIC_MOVE);
         return file;
     }
 
-    private static Map<String, Path> listCompleteFiles(Path directory) throws IOException {
-        Map<String, Path> pathByStem = new HashMap<>();
-        for (Path path : Directories.listChildren(directory)) {
-            Matcher name = STORED_NAME.matcher(path.getFileName().toString());
-            if (name.matches() && !name.group(2).equals(PARTIAL_SUFFIX)) {
-                pathByStem.put(name.group(1), path);
+    private void uploadFiles(int partition, Path directory, List<BackupFile> files) throws IOException {
+        ParallelTasks.runForEach(files, UPLOAD_THREAD_COUNT, file -> {
+            Path path = directory.resolve(file.getStoredName());
+            target.getStore().writeObject(BackupTarget.formatObjectName(partition, file.getStoredName()), output -> {
+                try (InputStream input = Files.newInputStream(path)) {
+                    file.copyVerified(input, output, path.toString());
+                }
+            });
+        });
+    }
+
+    private static Map<String, String> listCompleteNames(Set<String> names) {
+        Map<String, String> nameByStem = new HashMap<>();
+        for (String name : names) {
+            Matcher parts = STORED_NAME.matcher(name);
+            if (parts.matches() && !parts.group(2).equals(PARTIAL_SUFFIX)) {
+                nameByStem.put(parts.group(1), name);
             }
         }
-        return pathByStem;
+        return nameByStem;
     }
 }

@@ -3,7 +3,6 @@ package com.nivaro.velocity.storage.backup;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -15,19 +14,19 @@ import java.util.stream.IntStream;
 
 /** Finds out whether backups can be restored. It reads a file that several of them share only once. */
 public final class BackupVerifier {
-    private final BackupDirectory directory;
+    private final BackupTarget target;
     private final Map<StoredFile, Optional<String>> problemByFile = new ConcurrentHashMap<>();
 
     private record StoredFile(int partition, BackupFile file) {}
 
-    public BackupVerifier(BackupDirectory directory) {
-        this.directory = directory;
+    public BackupVerifier(BackupTarget target) {
+        this.target = target;
     }
 
     /** Returns one message for each damaged or missing file of the backup {@code id}. */
     public List<String> findProblems(String id) {
         try {
-            BackupCatalog catalog = directory.readCatalog(id);
+            BackupCatalog catalog = target.readCatalog(id);
             return IntStream.range(0, catalog.getPartitionCount())
                     .parallel()
                     .mapToObj(partition -> findPartitionProblems(catalog, partition))
@@ -58,7 +57,7 @@ public final class BackupVerifier {
         }
         if (problems.isEmpty()) {
             try {
-                directory.verifyStructure(partition, files);
+                target.verifyStructure(partition, files);
             } catch (IOException failure) {
                 problems.add("partition=%s of backup id=%s cannot be opened: %s"
                         .formatted(partition, catalog.getId(), failure.getMessage()));
@@ -68,15 +67,14 @@ public final class BackupVerifier {
     }
 
     private Optional<String> findFileProblem(StoredFile stored) {
-        Path partitionDirectory = directory.getPartitionDirectory(stored.partition);
         try {
-            stored.file.copyVerified(partitionDirectory, OutputStream.nullOutputStream());
+            target.copyVerified(stored.partition, stored.file, OutputStream.nullOutputStream());
             return Optional.empty();
         } catch (DamagedStoreException damage) {
             return Optional.of(String.valueOf(damage.getMessage()));
         } catch (IOException failure) {
-            return Optional.of("%s cannot be read: %s"
-                    .formatted(partitionDirectory.resolve(stored.file.getStoredName()), failure));
+            return Optional.of(
+                    "%s cannot be read: %s".formatted(target.formatLocation(stored.partition, stored.file), failure));
         }
     }
 }

@@ -31,44 +31,57 @@ public final class ChunkFile {
     /** Like {@link #writeChunks}, for a file that is absent or has no other link. */
     public static void overwriteChunks(Path path, Iterable<byte[]> chunks, Pacer pacer) throws IOException {
         try (var output = new DirectOutputStream(PrivateFiles.createFileIfAbsent(path), 0, pacer)) {
-            var checksum = new CRC32C();
-            for (byte[] chunk : chunks) {
-                writeChunk(output, chunk.length, chunk, checksum);
-            }
-            writeChunk(output, END_LENGTH, new byte[0], checksum);
+            writeChunks(output, chunks);
             output.finishFile();
         } catch (IOException failure) {
             throw IoErrorKind.translateFailure(path, failure);
         }
     }
 
+    public static void writeChunks(OutputStream output, Iterable<byte[]> chunks) throws IOException {
+        var checksum = new CRC32C();
+        for (byte[] chunk : chunks) {
+            writeChunk(output, chunk.length, chunk, checksum);
+        }
+        writeChunk(output, END_LENGTH, new byte[0], checksum);
+    }
+
     /** Passes each chunk to {@code consumer} after verifying it. */
     public static void readChunks(Path path, Consumer<byte[]> consumer) throws IOException {
         try (var input = new DirectInputStream(path)) {
             // By now, path may name a newer and shorter file.
-            long fileBytes = input.getFileBytes();
-            var checksum = new CRC32C();
+            readChunks(input, input.getFileBytes(), path.toString(), consumer);
+        } catch (NoSuchFileException cause) {
+            throw new DamagedStoreException(path + " is missing or truncated", cause);
+        } catch (IOException failure) {
+            throw IoErrorKind.translateFailure(path, failure);
+        }
+    }
+
+    /** Like {@link #readChunks(Path, Consumer)}, for the content of a file of at most {@code maxBytes} at {@code location}. */
+    public static void readChunks(InputStream input, long maxBytes, String location, Consumer<byte[]> consumer)
+            throws IOException {
+        var checksum = new CRC32C();
+        try {
             while (true) {
                 byte[] lengthBytes = readBytes(input, Integer.BYTES);
                 int length = LittleEndian.getInt(lengthBytes, 0);
-                if (length < END_LENGTH || length > fileBytes) {
-                    throw new DamagedStoreException("%s has a chunk of length=%s".formatted(path, length));
+                if (length < END_LENGTH || length > maxBytes) {
+                    throw new DamagedStoreException("%s has a chunk of length=%s".formatted(location, length));
                 }
                 byte[] chunk = readBytes(input, Math.max(0, length));
                 checksum.update(lengthBytes);
                 checksum.update(chunk);
                 if (LittleEndian.getInt(readBytes(input, Integer.BYTES), 0) != (int) checksum.getValue()) {
-                    throw new DamagedStoreException(path + " fails its checksum");
+                    throw new DamagedStoreException(location + " fails its checksum");
                 }
                 if (length == END_LENGTH) {
                     return;
                 }
                 consumer.accept(chunk);
             }
-        } catch (NoSuchFileException | EOFException cause) {
-            throw new DamagedStoreException(path + " is missing or truncated", cause);
-        } catch (IOException failure) {
-            throw IoErrorKind.translateFailure(path, failure);
+        } catch (EOFException cause) {
+            throw new DamagedStoreException(location + " is missing or truncated", cause);
         }
     }
 

@@ -14,7 +14,7 @@ final class ForeignFilesTest {
     void refusesANewTargetWhoseFileABackupWouldReplace(@TempDir Path target) throws IOException {
         Path file = Files.writeString(target.resolve("sources"), "a list of the user");
 
-        assertThatThrownBy(() -> new BackupDirectory(target).lockDirectory().close())
+        assertThatThrownBy(() -> new BackupTarget(target).lockTarget().close())
                 .hasMessageContaining("would replace " + file);
         assertThat(target.toFile().list()).containsExactly("sources");
     }

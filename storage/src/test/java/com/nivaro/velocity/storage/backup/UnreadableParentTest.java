@@ -20,7 +20,7 @@ final class UnreadableParentTest {
     @Test
     void locksATargetWhoseParentCannotBeListed(@TempDir Path parent) throws Throwable {
         // This loads the classes, which the unprivileged user may be unable to read.
-        new BackupDirectory(parent.resolve("other")).lockDirectory().close();
+        new BackupTarget(parent.resolve("other")).lockTarget().close();
         Directories.listChildren(parent);
         Path target = Files.createDirectory(parent.resolve("backups"));
         Files.setPosixFilePermissions(target, PosixFilePermissions.fromString("rwxrwxrwx"));
@@ -33,7 +33,7 @@ final class UnreadableParentTest {
         int previousUserId = (int) setFileUser.invoke(UNPRIVILEGED_USER_ID);
         Exception listingFailure = null;
         try {
-            new BackupDirectory(target).lockDirectory().close();
+            new BackupTarget(target).lockTarget().close();
             try {
                 Directories.listChildren(parent);
             } catch (AccessDeniedException failure) {

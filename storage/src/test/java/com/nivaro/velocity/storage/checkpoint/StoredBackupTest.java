@@ -9,10 +9,10 @@ import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.codec.Hashes;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.storage.backup.BackupCatalog;
-import com.nivaro.velocity.storage.backup.BackupDirectory;
 import com.nivaro.velocity.storage.backup.BackupFile;
 import com.nivaro.velocity.storage.backup.BackupReceiver;
 import com.nivaro.velocity.storage.backup.BackupSnapshot;
+import com.nivaro.velocity.storage.backup.BackupTarget;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
@@ -112,7 +112,7 @@ final class StoredBackupTest {
                     .filter(file -> file.name().equals("manifest"))
                     .findAny()
                     .orElseThrow();
-            Path filesDirectory = getTarget().root().resolve("files/partition-0");
+            Path filesDirectory = directory.resolve("backups/files/partition-0");
             byte[] content = Files.readAllBytes(filesDirectory.resolve(manifest.getStoredName()));
             content[20] ^= 1;
             var damaged =
@@ -162,7 +162,7 @@ final class StoredBackupTest {
         try (StoreFixture fixture = createStore()) {
             takeBackup(fixture, 1, NOW);
         }
-        try (Stream<Path> paths = Files.walk(getTarget().root())) {
+        try (Stream<Path> paths = Files.walk(directory.resolve("backups"))) {
             for (Path path : paths.toList()) {
                 assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
                         .as(path.toString())
@@ -177,8 +177,8 @@ final class StoredBackupTest {
         return fixture;
     }
 
-    private BackupDirectory getTarget() {
-        return new BackupDirectory(directory.resolve("backups"));
+    private BackupTarget getTarget() {
+        return new BackupTarget(directory.resolve("backups"));
     }
 
     private BackupCatalog takeBackup(StoreFixture fixture, long sequence, Instant cutTime) throws IOException {
@@ -188,7 +188,7 @@ final class StoredBackupTest {
     private BackupCatalog copySnapshot(BackupSnapshot snapshot, long sequence, Instant cutTime) throws IOException {
         Pipe files = Pipe.open();
         Pipe requests = Pipe.open();
-        try (var _ = getTarget().lockDirectory();
+        try (var _ = getTarget().lockTarget();
                 ExecutorService sender = Executors.newSingleThreadExecutor();
                 var filesInput = Channels.newInputStream(files.source());
                 var requestsOutput = Channels.newOutputStream(requests.sink())) {

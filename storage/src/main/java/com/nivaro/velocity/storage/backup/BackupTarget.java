@@ -12,13 +12,16 @@ import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.Pacer;
 import com.nivaro.velocity.storage.file.PrivateFiles;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,37 +33,48 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The backups of one cluster, laid out as in {@code docs/operate/backup.md}. Methods that write need {@link #lockDirectory}. */
-public record BackupDirectory(Path root) {
+/** The backups of one cluster, laid out as in {@code docs/internals/backup.md}. Methods that write need {@link #lockTarget}. */
+public final class BackupTarget {
     private static final String CATALOG_SUFFIX = ".backup";
     private static final String FILES_NAME = "files";
     private static final String SOURCES_NAME = "sources";
+    private static final int DOWNLOAD_THREAD_COUNT = 4;
+
+    private final ObjectStore store;
+    private volatile ObjectStore.@Nullable Lock lock;
 
     /** The result of a verification. {@code problems} has one message for each damaged or missing file. */
     public record Verification(long fileCount, long byteCount, List<String> problems) {}
 
+    public BackupTarget(Path root) {
+        this(new DirectoryStore(root));
+    }
+
+    public BackupTarget(ObjectStore store) {
+        this.store = store;
+    }
+
+    public ObjectStore getStore() {
+        return store;
+    }
+
     /** Creates the directory if it is absent, and excludes other writers until the result is closed. */
-    public Closeable lockDirectory() throws IOException {
-        Path lockFile = root.resolve("lock");
-        Path sourcesFile = root.resolve(SOURCES_NAME);
-        if (Files.exists(sourcesFile) && !Files.exists(lockFile) && listIds().isEmpty()) {
-            throw new IOException("a backup would replace %s, which no backup has written; name another directory"
-                    .formatted(sourcesFile));
+    public Closeable lockTarget() throws IOException {
+        Path root = store.findLocalPath("");
+        if (root == null || Files.exists(root)) {
+            requireNoForeignSources();
         }
-        PrivateFiles.restrictIfPublic(PrivateFiles.createDirectories(root.resolve(FILES_NAME)));
-        Directories.syncParent(root);
-        FileChannel channel = FileChannel.open(PrivateFiles.createFileIfAbsent(lockFile), StandardOpenOption.WRITE);
-        if (channel.tryLock() == null) {
-            channel.close();
-            throw new IOException(root + " is in use by another backup or prune");
+        if (root != null) {
+            PrivateFiles.restrictIfPublic(PrivateFiles.createDirectories(root.resolve(FILES_NAME)));
         }
-        return channel;
+        ObjectStore.Lock acquired = store.lockStore();
+        lock = acquired;
+        return acquired;
     }
 
     /** Returns the ids of the complete backups, oldest first. No clock decides the order. */
     public List<String> listIds() throws IOException {
-        List<String> ids = Directories.listChildren(root).stream()
-                .map(path -> path.getFileName().toString())
+        List<String> ids = store.listObjects("").keySet().stream()
                 .filter(name -> name.endsWith(CATALOG_SUFFIX))
                 .map(name -> name.substring(0, name.length() - CATALOG_SUFFIX.length()))
                 .toList();
@@ -83,11 +97,11 @@ public record BackupDirectory(Path root) {
     public List<String> selectIds(@Nullable String requestedId) throws IOException {
         List<String> ids = listIds();
         if (ids.isEmpty()) {
-            throw new IOException(root + " holds no complete backup");
+            throw new IOException(this + " holds no complete backup");
         }
         if (requestedId != null && !ids.contains(requestedId)) {
             throw new IOException(
-                    "%s holds no backup with id=%s; see `velocity backup list`".formatted(root, requestedId));
+                    "%s holds no backup with id=%s; see `velocity backup list`".formatted(this, requestedId));
         }
         return requestedId == null ? ids : List.of(requestedId);
     }
@@ -98,7 +112,13 @@ public record BackupDirectory(Path root) {
 
     /** Makes a backup visible, atomically and durably. */
     public void commitBackup(BackupCatalog catalog) throws IOException {
-        Directories.syncPath(root.resolve(FILES_NAME));
+        Path filesDirectory = store.findLocalPath(FILES_NAME);
+        if (filesDirectory != null) {
+            Directories.syncPath(filesDirectory);
+        }
+        for (int partition = 0; partition < catalog.getPartitionCount(); partition++) {
+            requireFiles(catalog, partition);
+        }
         replaceFile(catalog.getId() + CATALOG_SUFFIX, catalog.encode());
     }
 
@@ -132,54 +152,65 @@ public record BackupDirectory(Path root) {
 
     /** Deletes the backups {@code ids} and every file that no other backup needs. Returns the freed bytes. */
     public long deleteBackups(List<String> ids) throws IOException {
-        Set<Path> retainedPaths = new HashSet<>();
+        Set<String> retainedNames = new HashSet<>();
+        int partitionCount = 0;
         for (String id : listIds()) {
             if (!ids.contains(id)) {
                 BackupCatalog catalog = readCatalog(id);
+                partitionCount = Math.max(partitionCount, catalog.getPartitionCount());
                 for (int partition = 0; partition < catalog.getPartitionCount(); partition++) {
                     for (BackupFile file : catalog.filesByPartition().get(partition)) {
-                        retainedPaths.add(getPartitionDirectory(partition).resolve(file.getStoredName()));
+                        retainedNames.add(formatObjectName(partition, file.getStoredName()));
                     }
                 }
             }
         }
         for (String id : ids) {
-            Files.delete(root.resolve(id + CATALOG_SUFFIX));
+            requireLock();
+            store.deleteObject(id + CATALOG_SUFFIX);
         }
-        Directories.syncPath(root);
         long freedBytes = 0;
-        for (Path directory : Directories.listChildren(root.resolve(FILES_NAME))) {
-            for (Path path : Directories.listChildren(directory)) {
-                if (!retainedPaths.contains(path) && BackupReceiver.isStoredFile(path)) {
-                    freedBytes += Files.size(path);
-                    Files.delete(path);
+        for (int partition = 0; partition < partitionCount; partition++) {
+            for (Map.Entry<String, Long> file : listFiles(partition).entrySet()) {
+                String name = formatObjectName(partition, file.getKey());
+                if (!retainedNames.contains(name) && BackupReceiver.isStoredName(file.getKey())) {
+                    requireLock();
+                    store.deleteObject(name);
+                    freedBytes += file.getValue();
                 }
             }
         }
+        store.deleteUnfinishedWrites();
         return freedBytes;
     }
 
     /** Throws, without reading any content, if a file of {@code partition} is missing or has another size. */
     public void requireFiles(BackupCatalog catalog, int partition) throws IOException {
+        Map<String, Long> sizeByName = listFiles(partition);
         for (BackupFile file : catalog.filesByPartition().get(partition)) {
-            file.requireSize(getPartitionDirectory(partition));
+            Long byteCount = sizeByName.get(file.getStoredName());
+            String location = formatLocation(partition, file);
+            if (byteCount == null) {
+                throw new DamagedStoreException(location + " is missing");
+            }
+            file.requireSize(byteCount, location);
         }
     }
 
-    /** Replaces {@code store} with the checkpoint of {@code partition}, and verifies every file, the entries too. */
-    public void restoreCheckpoint(BackupCatalog catalog, int partition, PartitionStore store) throws IOException {
-        Path source = getPartitionDirectory(partition);
-        Path target = store.getTransfers().getIncomingDirectory();
+    /** Replaces {@code partitionStore} with the checkpoint of {@code partition}, and verifies every file, the entries too. */
+    public void restoreCheckpoint(BackupCatalog catalog, int partition, PartitionStore partitionStore)
+            throws IOException {
+        Path target = partitionStore.getTransfers().getIncomingDirectory();
         Path records = Files.createDirectories(target.resolve(V010Migration.DATABASE_NAME));
-        for (BackupFile file : catalog.filesByPartition().get(partition)) {
+        ParallelTasks.runForEach(catalog.filesByPartition().get(partition), DOWNLOAD_THREAD_COUNT, file -> {
             try (var output = new FileOutputStream(target.resolve(file.name()).toFile())) {
-                file.copyVerified(source, output);
+                copyVerified(partition, file, output);
                 output.getChannel().force(true);
             }
-        }
+        });
         Directories.syncPath(records);
         Directories.syncPath(target);
-        store.getTransfers().installIncoming(0, _ -> true);
+        partitionStore.getTransfers().installIncoming(0, _ -> true);
     }
 
     /** Passes the chunks of the log entries that follow the checkpoint of {@code partition} to {@code consumer}. */
@@ -189,17 +220,39 @@ public record BackupDirectory(Path root) {
                 .findFirst()
                 .orElseThrow(() -> new DamagedStoreException(
                         "backup id=%s lists no entries for partition=%s".formatted(catalog.getId(), partition)));
-        ChunkFile.readChunks(getPartitionDirectory(partition).resolve(entries.getStoredName()), consumer);
+        try (InputStream input = new BufferedInputStream(openFile(partition, entries))) {
+            ChunkFile.readChunks(input, entries.byteCount(), formatLocation(partition, entries), consumer);
+        }
     }
 
-    Path getPartitionDirectory(int partition) {
-        return root.resolve(FILES_NAME, "partition-" + partition);
+    @Override
+    public String toString() {
+        return store.formatLocation("");
+    }
+
+    static String formatObjectName(int partition, String storedName) {
+        return FILES_NAME + "/partition-" + partition + (storedName.isEmpty() ? "" : "/" + storedName);
+    }
+
+    String formatLocation(int partition, BackupFile file) {
+        return store.formatLocation(formatObjectName(partition, file.getStoredName()));
+    }
+
+    /** Returns the size of each file of {@code partition} by its stored name. */
+    Map<String, Long> listFiles(int partition) throws IOException {
+        return store.listObjects(formatObjectName(partition, ""));
+    }
+
+    /** Copies {@code file} to {@code output}; the exception names it if it is not intact. */
+    void copyVerified(int partition, BackupFile file, OutputStream output) throws IOException {
+        try (InputStream input = openFile(partition, file)) {
+            file.copyVerified(input, output, formatLocation(partition, file));
+        }
     }
 
     /** Throws unless {@code files} form a checkpoint of {@code partition} that can be opened. */
     void verifyStructure(int partition, List<BackupFile> files) throws IOException {
-        try (var links =
-                CheckpointLinks.createLinks(getPartitionDirectory(partition), BackupFile.listStoredNames(files))) {
+        try (var links = CheckpointLinks.createLinks(this, partition, files)) {
             FileVerifier.verifyFiles(links.directory(), partition, _ -> false, new Pacer(Long.MAX_VALUE));
         }
     }
@@ -218,8 +271,7 @@ public record BackupDirectory(Path root) {
             long indexSum = 0;
             for (int partition = 0; partition < catalog.getPartitionCount(); partition++) {
                 try (var links = CheckpointLinks.createLinks(
-                        getPartitionDirectory(partition),
-                        BackupFile.listStoredNames(catalog.filesByPartition().get(partition)))) {
+                        this, partition, catalog.filesByPartition().get(partition))) {
                     RecoveryPoint point = FileVerifier.readRecoveryPoint(links.directory(), partition);
                     epochSum += point.epoch();
                     indexSum += point.index();
@@ -231,20 +283,48 @@ public record BackupDirectory(Path root) {
         }
     }
 
-    private <T> T readFile(String name, Function<ByteReader, T> decoder) throws IOException {
-        var content = new ByteWriter();
-        ChunkFile.readChunks(root.resolve(name), content::writeBytes);
+    private void requireNoForeignSources() throws IOException {
+        Set<String> names = store.listObjects("").keySet();
+        if (names.contains(SOURCES_NAME)
+                && !names.contains("lock")
+                && readSources().isEmpty()
+                && listIds().isEmpty()) {
+            throw new IOException("a backup would replace %s, which no backup has written; name another directory"
+                    .formatted(store.formatLocation(SOURCES_NAME)));
+        }
+    }
+
+    private void requireLock() throws IOException {
+        ObjectStore.Lock current = lock;
+        if (current != null) {
+            current.requireHeld();
+        }
+    }
+
+    private InputStream openFile(int partition, BackupFile file) throws IOException {
         try {
+            return store.openObject(formatObjectName(partition, file.getStoredName()));
+        } catch (NoSuchFileException cause) {
+            throw new DamagedStoreException(formatLocation(partition, file) + " is missing", cause);
+        }
+    }
+
+    private <T> T readFile(String name, Function<ByteReader, T> decoder) throws IOException {
+        String location = store.formatLocation(name);
+        try {
+            byte[] stored = store.readObject(name);
+            var content = new ByteWriter();
+            ChunkFile.readChunks(new ByteArrayInputStream(stored), stored.length, location, content::writeBytes);
             return decoder.apply(new ByteReader(content.getArray(), 0, content.getSize()));
+        } catch (NoSuchFileException cause) {
+            throw new DamagedStoreException(location + " is missing", cause);
         } catch (MalformedDataException cause) {
-            throw new DamagedStoreException(
-                    "%s is unusable: %s".formatted(root.resolve(name), cause.getMessage()), cause);
+            throw new DamagedStoreException("%s is unusable: %s".formatted(location, cause.getMessage()), cause);
         }
     }
 
     private void replaceFile(String name, byte[] content) throws IOException {
-        Path temporaryPath = root.resolve("uncommitted.tmp");
-        ChunkFile.writeChunks(temporaryPath, List.of(content), new Pacer(Long.MAX_VALUE));
-        Directories.renameDurably(temporaryPath, root.resolve(name));
+        requireLock();
+        store.writeObject(name, output -> ChunkFile.writeChunks(output, List.of(content)));
     }
 }

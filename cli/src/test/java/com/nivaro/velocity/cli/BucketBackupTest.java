@@ -1,0 +1,81 @@
+package com.nivaro.velocity.cli;
+
+import static com.nivaro.velocity.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nivaro.velocity.objectstore.FaultyProxy;
+import com.nivaro.velocity.objectstore.SeaweedServer;
+import com.nivaro.velocity.testkit.cluster.LocalCluster;
+import com.nivaro.velocity.testkit.cluster.LocalSecrets;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The backup and restore commands with an encrypted target in a real S3-compatible server. */
+@Tag("extended")
+final class BucketBackupTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void restoresAnIncrementalBackupThatAFullStoreHasInterrupted() throws IOException, InterruptedException {
+        Path source = directory.resolve("source");
+        Path restored = directory.resolve("restored");
+        Path key =
+                Files.writeString(directory.resolve("key"), Base64.getEncoder().encodeToString(new byte[32]) + "\n");
+        try (var server = new SeaweedServer(directory.resolve("server"));
+                var proxy = new FaultyProxy(server.getEndpoint())) {
+            String location =
+                    " s3://%s/cluster/a --s3-endpoint %s".formatted(SeaweedServer.BUCKET, proxy.getEndpoint());
+            String target = location + " --key-file " + key + " --json";
+            runCommand("cluster start --shards 1 --partitions 3", source).getOutput();
+            runCommand("append transactions --id t1 card=c1 merchant=m1 amount=2500", source)
+                    .getOutput();
+            assertThat(runCommand("backup" + location, source).getError()).contains("--key-file", "--no-encryption");
+            JsonNode first = runCommand("backup" + target, source).getJson();
+            runCommand("append transactions --id t2 card=c1 merchant=m1 amount=1", source)
+                    .getOutput();
+
+            var fileCount = new AtomicInteger();
+            proxy.setFault((head, upstream) -> head.matches("(?s)PUT \\S+/files/.*") && fileCount.incrementAndGet() > 2
+                    ? FaultyProxy.createError(507, "StorageFull", "The disk is full.")
+                    : upstream.forwardRequest());
+            assertThat(runCommand("backup" + target, source).getError())
+                    .contains("cannot write s3://", "The disk is full.");
+            proxy.setFault(FaultyProxy.Fault.NONE);
+            assertThat(runCommand("backup list --json" + location, "--key-file", key)
+                            .getJson()
+                            .findValues("id"))
+                    .containsExactly(first.get("id"));
+
+            JsonNode second = runCommand("backup" + target, source).getJson();
+            assertThat(second.get("copied_bytes").asLong())
+                    .isLessThan(second.get("bytes").asLong());
+            runCommand("cluster stop", source).getOutput();
+            assertThat(runCommand("backup prune --keep 1 --json" + location, "--key-file", key)
+                            .getJson()
+                            .get("deleted_ids"))
+                    .containsExactly(first.get("id"));
+            assertThat(runCommand("backup verify" + location, "--key-file", key).getOutput())
+                    .contains("intact");
+
+            String restore = "restore --shards 1 --secret-file " + new LocalSecrets(source).getSecretFile();
+            assertThat(runCommand(restore + location, restored).getError()).contains("is encrypted");
+            runCommand(restore + target, restored).getOutput();
+            assertThat(runCommand("get --json transactions merchant m1", restored)
+                            .getJson()
+                            .at("/aggregates/count_5m")
+                            .asInt())
+                    .isEqualTo(2);
+        } finally {
+            new LocalCluster(source).deleteCluster();
+            new LocalCluster(restored).deleteCluster();
+        }
+    }
+}
