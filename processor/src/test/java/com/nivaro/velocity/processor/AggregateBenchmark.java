@@ -70,7 +70,8 @@ final class AggregateBenchmark {
                 for (int index = 0; index < CARD_COUNT; index++) {
                     loadKey(windows, new UUID(index, index).toString());
                     windows.loadEvent(event.wrap(input.getArray(), 0, operation, time, values, true));
-                    windows.addLoadedEvent(operation, input.getArray(), time, time, false);
+                    windows.addLoadedEvent(
+                            windows.wrapKey(input.getArray(), 0, operation.keyLength), time, time, false);
                 }
             }
             while (windows.getColumns().getStore().sweep(time + idleMillis)) {

@@ -36,7 +36,7 @@ import java.util.UUID;
 final class WindowStoreBenchmark {
     private static final long DAY_MILLIS = 86_400_000;
     private static final long END_TIME = 20_800 * DAY_MILLIS + DAY_MILLIS / 2;
-    private static final int CHARGES_PER_ENTRY = 20;
+    private static final int CHARGES_PER_ENTRY = Integer.getInteger("chargesPerEntry", 20);
     private static final int CHARGES_PER_CHECKPOINT = 200_000;
     private static final int MERCHANTS_PER_CARD = 30;
     private static final int CARDS_PER_MERCHANT = 20;
@@ -98,8 +98,10 @@ final class WindowStoreBenchmark {
         for (int round = 0; round < Integer.getInteger("rounds", 6); round++) {
             benchmark.measurePeak();
         }
-        benchmark.measureDigests();
-        benchmark.measureStart();
+        if (!Boolean.getBoolean("endsAfterPeak")) {
+            benchmark.measureDigests();
+            benchmark.measureStart();
+        }
     }
 
     private void loadHistory(int dayCount) {

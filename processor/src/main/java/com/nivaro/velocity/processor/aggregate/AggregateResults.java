@@ -7,6 +7,7 @@ import com.nivaro.velocity.processor.expression.MemberValues;
 import com.nivaro.velocity.processor.expression.MemberValues.Presence;
 import com.nivaro.velocity.processor.window.TableClock;
 import com.nivaro.velocity.processor.window.TimeWindow;
+import com.nivaro.velocity.processor.window.WindowKey;
 import com.nivaro.velocity.protocol.SchemaProgress;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.AggregateValues;
@@ -21,14 +22,12 @@ import org.jspecify.annotations.Nullable;
 public final class AggregateResults {
     private static final TableClock[] NO_CLOCKS = {};
 
-    /** What a complete value usually is. Anything else takes the general path. */
-    private enum Shape {
-        SUM,
-        AVERAGE,
-        DISTINCT_COUNT,
-        SELECTED_INTEGER,
-        OTHER
-    }
+    // What a complete value usually is. Anything else takes the general path.
+    private static final int SHAPE_OTHER = 0;
+    private static final int SHAPE_SUM = 1;
+    private static final int SHAPE_AVERAGE = 2;
+    private static final int SHAPE_DISTINCT_COUNT = 3;
+    private static final int SHAPE_SELECTED_INTEGER = 4;
 
     /** By id; null for one that has been dropped. */
     private final @Nullable AggregateDefinition[] aggregates;
@@ -48,12 +47,9 @@ public final class AggregateResults {
 
     private final Coverage[] allCoverages;
     private final KeyDefinition key;
-    private final Shape[] shapes;
+    /** By id: {@code | index in the results of an average's count, or else the cap: 32 | that of the first column: 16 | shape: 16 |}. */
+    private final long[] shapes;
 
-    /** By id: the index in the results of the first column, and that of the last column or else the cap. */
-    private final int[] resultIndexes;
-
-    private final int[] shapeArguments;
     private final ByteWriter verbatimValue = new ByteWriter();
 
     public AggregateResults(KeyDefinition key, ColumnStore columns) {
@@ -64,10 +60,7 @@ public final class AggregateResults {
         columnByAggregate = new int[count];
         lastColumnByAggregate = new int[count];
         allColumnsByAggregate = new int[count][0];
-        shapes = new Shape[count];
-        Arrays.fill(shapes, Shape.OTHER);
-        resultIndexes = new int[count];
-        shapeArguments = new int[count];
+        shapes = new long[count];
         coveragesByAggregate = new Coverage[count][0];
         clocksByAggregate = new TableClock[count][0];
         for (AggregateDefinition aggregate : key.aggregates()) {
@@ -76,10 +69,11 @@ public final class AggregateResults {
                     .map(columns.getColumns()::indexOf)
                     .toList();
             aggregates[index] = aggregate;
-            shapes[index] = getShape(aggregate);
-            resultIndexes[index] = columns.getResultIndex(indexes.getFirst());
-            shapeArguments[index] =
-                    shapes[index] == Shape.AVERAGE ? columns.getResultIndex(indexes.getLast()) : aggregate.cap();
+            int shape = selectShape(aggregate);
+            long argument = shape == SHAPE_AVERAGE ? columns.getResultIndex(indexes.getLast()) : aggregate.cap();
+            shapes[index] = argument << Integer.SIZE
+                    | (long) columns.getResultIndex(indexes.getFirst()) << Character.SIZE
+                    | shape;
             clocksByAggregate[index] = indexes.stream().map(columns::getClock).toArray(TableClock[]::new);
             columnByAggregate[index] = indexes.getFirst();
             lastColumnByAggregate[index] = indexes.getLast();
@@ -121,8 +115,8 @@ public final class AggregateResults {
         answer.writeVarLong(aggregates.length);
         boolean areAllComplete = areAllComplete(columns.getResultTime());
         for (int index = 0; index < aggregates.length; index++) {
-            if (areAllComplete && isInteger(index)) {
-                long low = columns.getResults()[resultIndexes[index]];
+            if (areAllComplete && isInteger(shapes[index], columns.getResults())) {
+                long low = columns.getResults()[getResultIndex(shapes[index])];
                 AggregateValues.writeInteger(answer, low, low >> 63);
             } else {
                 writeValue(index, areAllComplete, answer);
@@ -134,8 +128,9 @@ public final class AggregateResults {
     void writeCompactValues(ByteWriter writer) {
         writer.writeVarLong(aggregates.length);
         boolean areAllComplete = areAllComplete(columns.getResultTime());
-        for (int index = 0; index < aggregates.length; index++) {
-            if (!areAllComplete || !tryWriteCompactValue(index, writer)) {
+        for (int index = 0; index < shapes.length; index++) {
+            index = areAllComplete ? writeShapedValues(index, writer) : index;
+            if (index < shapes.length) {
                 verbatimValue.clear();
                 writeValue(index, areAllComplete, verbatimValue);
                 CompactValues.writeVerbatim(verbatimValue, writer);
@@ -157,9 +152,9 @@ public final class AggregateResults {
     }
 
     /** Loads one aggregate of a key. The values of the others become undefined. */
-    public void loadAggregate(int index, byte[] array, int keyOffset, int keyLength, long asOf) {
+    public void loadAggregate(int index, WindowKey value, long asOf) {
         for (int column : allColumnsByAggregate[index]) {
-            columns.loadResult(column, array, keyOffset, keyLength, asOf);
+            columns.loadResult(column, value, asOf);
         }
     }
 
@@ -269,49 +264,62 @@ public final class AggregateResults {
         }
     }
 
-    private static Shape getShape(AggregateDefinition aggregate) {
+    private static int selectShape(AggregateDefinition aggregate) {
         return switch (aggregate.function()) {
-            case COUNT, SUM -> Shape.SUM;
-            case AVG -> Shape.AVERAGE;
-            case COUNT_DISTINCT -> Shape.DISTINCT_COUNT;
+            case COUNT, SUM -> SHAPE_SUM;
+            case AVG -> SHAPE_AVERAGE;
+            case COUNT_DISTINCT -> SHAPE_DISTINCT_COUNT;
             case MIN, MAX, FIRST, LAST, STDDEV ->
-                aggregate.getValueClass() == Long.class ? Shape.SELECTED_INTEGER : Shape.OTHER;
+                aggregate.getValueClass() == Long.class ? SHAPE_SELECTED_INTEGER : SHAPE_OTHER;
         };
     }
 
-    /** Returns whether the loaded value is the integer in the low word of its result. */
-    private boolean isInteger(int index) {
-        Shape shape = shapes[index];
-        if (shape == Shape.OTHER) {
-            return false;
-        }
-        long low = columns.getResults()[resultIndexes[index]];
-        long high = columns.getResults()[resultIndexes[index] + 1];
-        return shape == Shape.SUM
-                ? high == low >> 63
-                : shape == Shape.DISTINCT_COUNT
-                        ? low <= shapeArguments[index]
-                        : shape == Shape.SELECTED_INTEGER && high != 0;
+    private static int getResultIndex(long shape) {
+        return (int) shape >>> Character.SIZE;
     }
 
-    /** Writes a complete value if it is a small integer or an average. */
-    private boolean tryWriteCompactValue(int index, ByteWriter writer) {
+    /** Returns whether the loaded value is the integer in the low word of its result. */
+    private static boolean isInteger(long shape, long[] results) {
+        int resultIndex = getResultIndex(shape);
+        return switch ((char) shape) {
+            case SHAPE_SUM -> results[resultIndex + 1] == results[resultIndex] >> 63;
+            case SHAPE_DISTINCT_COUNT -> results[resultIndex] <= shape >>> Integer.SIZE;
+            case SHAPE_SELECTED_INTEGER -> results[resultIndex + 1] != 0;
+            default -> false;
+        };
+    }
+
+    /** Writes complete values from {@code firstIndex} on while they are small integers or averages, and returns the index of the next. */
+    private int writeShapedValues(int firstIndex, ByteWriter writer) {
         long[] results = columns.getResults();
-        if (shapes[index] == Shape.AVERAGE) {
-            long sum = results[resultIndexes[index]];
-            long count = results[shapeArguments[index]];
-            boolean fits =
-                    results[resultIndexes[index] + 1] == sum >> 63 && count != 0 && CompactValues.isPayload(count);
-            if (fits) {
-                CompactValues.writeAverage(sum, count, writer);
+        int offset = writer.reserveBytes((shapes.length - firstIndex) * CompactValues.MAX_PUT_BYTES);
+        byte[] array = writer.getArray();
+        int index = firstIndex;
+        for (; index < shapes.length; index++) {
+            long shape = shapes[index];
+            if ((char) shape == SHAPE_OTHER) {
+                break;
             }
-            return fits;
+            long low = results[getResultIndex(shape)];
+            if (!CompactValues.isPayload(low)) {
+                break;
+            }
+            if ((char) shape == SHAPE_AVERAGE) {
+                long count = results[(int) (shape >>> Integer.SIZE)];
+                if (results[getResultIndex(shape) + 1] != 0 || count == 0 || !CompactValues.isPayload(count)) {
+                    break;
+                }
+                offset = CompactValues.putAverage(array, offset, low, count);
+            } else if (!isInteger(shape, results)) {
+                break;
+            } else if ((char) shape == SHAPE_SELECTED_INTEGER) {
+                offset = CompactValues.putTime(array, offset, low, columns.getResultTime());
+            } else {
+                offset = CompactValues.putInteger(array, offset, low);
+            }
         }
-        boolean fits = isInteger(index) && CompactValues.isPayload(results[resultIndexes[index]]);
-        if (fits) {
-            CompactValues.writeInteger(results[resultIndexes[index]], columns.getResultTime(), writer);
-        }
-        return fits;
+        writer.truncate(offset);
+        return index;
     }
 
     private static void writeValueOfNoEvents(AggregateFunction function, ByteWriter answer) {

@@ -10,6 +10,7 @@ import com.nivaro.velocity.processor.window.WindowKey;
 import com.nivaro.velocity.processor.window.WindowStore;
 import com.nivaro.velocity.processor.window.record.RecordColumn;
 import com.nivaro.velocity.processor.window.record.RecordStore;
+import com.nivaro.velocity.processor.window.record.RecordUpdate;
 import com.nivaro.velocity.processor.window.tree.WindowSpec;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -46,7 +47,7 @@ public final class ColumnStore implements AutoCloseable {
     private final WindowStore store;
     private final RecordStore records;
     private final ColumnTable[] tables;
-    private final OperandStager stager;
+    private final RecordUpdate update;
     private final WindowKey tableKey = new WindowKey();
 
     /** For each column, its index in the store, or an index after those of the store. */
@@ -58,6 +59,11 @@ public final class ColumnStore implements AutoCloseable {
     private final long[] results;
 
     private long resultTime;
+
+    /** The key whose results at {@link #resultTime} are all loaded, with its {@link WindowKey#getSerial}, which is 0 if none. */
+    private @Nullable WindowKey resultKey;
+
+    private long resultKeySerial;
 
     private ColumnStore(
             List<Column> columns,
@@ -93,8 +99,12 @@ public final class ColumnStore implements AutoCloseable {
             RecordColumn state = tables.get(index).state;
             state.section().setResultIndex(state, 2 * slotByColumn[replayedCount + index]);
         }
-        stager = new OperandStager(
-                replayedCount, tables.stream().map(table -> table.state).toList());
+        Operands operands = new Operands(columns);
+        update = new RecordUpdate(
+                records,
+                IntStream.range(0, tables.size())
+                        .mapToObj(index -> operands.describeInput(replayedCount + index, tables.get(index).state))
+                        .toList());
     }
 
     /**
@@ -300,28 +310,36 @@ public final class ColumnStore implements AutoCloseable {
         return tables.length == 0 ? time + longestReplayedMillis : Math.max(time + longestReplayedMillis, logTime + 1);
     }
 
+    /** Returns the reusable key of this instance. */
+    WindowKey wrapKey(WindowOperation key, byte[] array) {
+        return tableKey.wrap(key.hash, array, key.keyOffset, key.keyLength);
+    }
+
+    /** Like {@link #wrapKey(WindowOperation, byte[])}, and hashes the key. */
+    WindowKey wrapKey(byte[] array, int keyOffset, int keyLength) {
+        return tableKey.wrap(store.hashKey(array, keyOffset, keyLength), array, keyOffset, keyLength);
+    }
+
     /** Adds an event to a key and, if {@code loadsResults}, loads the key's results at {@code logTime}. */
-    void addEvent(WindowOperation key, byte[] array, long time, Operands event, long logTime, boolean loadsResults) {
-        addToReplayedColumns(key, array, time, event, logTime, loadsResults);
+    void addEvent(WindowKey key, long time, Operands event, long logTime, boolean loadsResults) {
+        addToReplayedColumns(key, time, event, logTime, loadsResults);
         if (loadsResults) {
             resultTime = logTime;
         }
         if (tables.length == 0 || completeSnapshot.isAhead) {
             return;
         }
-        stager.stageEvent(event, time);
-        addStagedValues(key, array, time, logTime);
+        update.addEvent(key, time, event.getLoaded(), logTime);
         if (loadsResults) {
-            loadTableResults(logTime);
+            loadTableResults(key, logTime);
         }
     }
 
-    void addToReplayedColumns(
-            WindowOperation key, byte[] array, long time, Operands event, long logTime, boolean loadsResults) {
+    void addToReplayedColumns(WindowKey key, long time, Operands event, long logTime, boolean loadsResults) {
         for (int column = 0; column < replayedCount; column++) {
             replayedValues[slotByColumn[column]] = event.getNumber(column);
         }
-        addReplayedValues(key, array, time, logTime, loadsResults);
+        addReplayedValues(key, time, logTime, loadsResults);
     }
 
     /**
@@ -329,20 +347,14 @@ public final class ColumnStore implements AutoCloseable {
      * the {@link EvaluationRules}, it precedes the events of its time that were stored after the column was added.
      */
     void backfillEvent(
-            WindowOperation key,
-            byte[] array,
-            long time,
-            Operands event,
-            BitSet selected,
-            long logTime,
-            LongPredicate hadActiveRulesAt) {
+            WindowKey key, long time, Operands event, BitSet selected, long logTime, LongPredicate hadActiveRulesAt) {
         for (int column = replayedCount; column < columns.size() && !completeSnapshot.isAhead; column++) {
             if (selected.get(column) && event.isInColumn(column)) {
                 Coverage coverage = findCoverage(column);
                 stageOperand(column, time, event, coverage != null && hadActiveRulesAt.test(coverage.getAddedOffset()));
             }
         }
-        addStagedValues(key, array, time, logTime);
+        addStagedValues(key, time, logTime);
     }
 
     /** Returns whether the two versions of an event differ in any count or sum. */
@@ -356,14 +368,7 @@ public final class ColumnStore implements AutoCloseable {
     }
 
     /** Replaces the contribution of an event to the counts and sums, except to the tables of {@code skipped} columns. */
-    void correctEvent(
-            WindowOperation key,
-            byte[] array,
-            long time,
-            Operands before,
-            Operands after,
-            BitSet skipped,
-            long logTime) {
+    void correctEvent(WindowKey key, long time, Operands before, Operands after, BitSet skipped, long logTime) {
         // A difference can have 65 bits, so it is added in three parts of 64.
         for (int part = 0; part < 3; part++) {
             long allBits = 0;
@@ -373,7 +378,7 @@ public final class ColumnStore implements AutoCloseable {
                 allBits |= difference;
             }
             if (allBits != 0) {
-                addReplayedValues(key, array, time, logTime, false);
+                addReplayedValues(key, time, logTime, false);
             }
         }
         for (int column = replayedCount; column < columns.size() && !completeSnapshot.isAhead; column++) {
@@ -387,7 +392,7 @@ public final class ColumnStore implements AutoCloseable {
                 state.section().stageNumber(state.cell(), low, high);
             }
         }
-        addStagedValues(key, array, time, logTime);
+        addStagedValues(key, time, logTime);
     }
 
     /** Consumes the part of a snapshot input that follows its key. */
@@ -397,29 +402,32 @@ public final class ColumnStore implements AutoCloseable {
             throw new MalformedDataException("snapshot has unknown tableIndex=%s".formatted(tableIndex));
         }
         store.beginAccess();
-        tableKey.wrap(key.hash, snapshot.getArray(), key.keyOffset, key.keyLength);
+        resultKeySerial = 0;
         if (!tables[tableIndex].isDropped() && !completeSnapshot.isAhead) {
-            records.restoreEntries(tables[tableIndex].state, tableKey, snapshot, logTime);
+            records.restoreEntries(tables[tableIndex].state, wrapKey(key, snapshot.getArray()), snapshot, logTime);
         }
     }
 
-    void loadResults(byte[] array, int keyOffset, int keyLength, long asOf) {
-        long hash = store.hashKey(array, keyOffset, keyLength);
-        store.read(hash, array, keyOffset, keyLength, asOf, results);
-        tableKey.wrap(hash, array, keyOffset, keyLength);
-        loadTableResults(asOf);
+    void loadResults(WindowKey key, long asOf) {
+        store.read(key, asOf, results);
+        loadTableResults(key, asOf);
+        resultKey = key;
+        resultKeySerial = key.getSerial();
     }
 
-    /** Like {@link #loadResults} for one column. The results of the others become undefined. */
-    void loadResult(int column, byte[] array, int keyOffset, int keyLength, long asOf) {
-        long hash = store.hashKey(array, keyOffset, keyLength);
+    /** Like {@link #loadResults} for one column. The results of the others become undefined, unless that call has just loaded all. */
+    @SuppressWarnings("ReferenceEquality")
+    void loadResult(int column, WindowKey key, long asOf) {
+        if (key.getSerial() == resultKeySerial && key == resultKey && asOf == resultTime) {
+            return;
+        }
+        resultKeySerial = 0;
         resultTime = asOf;
         if (column < replayedCount) {
-            store.read(hash, array, keyOffset, keyLength, asOf, results);
+            store.read(key, asOf, results);
         } else {
             store.beginAccess();
-            tableKey.wrap(hash, array, keyOffset, keyLength);
-            records.loadResult(tables[column - replayedCount].state, tableKey, asOf, results);
+            records.loadResult(tables[column - replayedCount].state, key, asOf, results);
         }
     }
 
@@ -454,16 +462,9 @@ public final class ColumnStore implements AutoCloseable {
         return columns.get(column).function().isInvertible() && before.getNumber(column) != after.getNumber(column);
     }
 
-    private void addReplayedValues(WindowOperation key, byte[] array, long time, long logTime, boolean loadsResults) {
-        store.add(
-                key.hash,
-                array,
-                key.keyOffset,
-                key.keyLength,
-                time,
-                replayedValues,
-                logTime,
-                loadsResults ? results : null);
+    private void addReplayedValues(WindowKey key, long time, long logTime, boolean loadsResults) {
+        resultKeySerial = 0;
+        store.add(key, time, replayedValues, logTime, loadsResults ? results : null);
     }
 
     private void stageOperand(int column, long time, Operands event, boolean isBackfilled) {
@@ -473,23 +474,23 @@ public final class ColumnStore implements AutoCloseable {
         }
         RecordColumn state = table.state;
         state.table().getClock().getEventTimes().addTime(time);
-        OperandStager.stageOperand(
-                state.section(), state.cell(), columns.get(column).isText(), event, column);
+        event.stageOperand(column, state);
         if (isBackfilled) {
             state.section().markBackfilled();
         }
     }
 
-    private void addStagedValues(WindowOperation key, byte[] array, long time, long logTime) {
+    private void addStagedValues(WindowKey key, long time, long logTime) {
+        resultKeySerial = 0;
         store.beginAccess();
-        records.addStagedValues(tableKey.wrap(key.hash, array, key.keyOffset, key.keyLength), time, logTime);
+        records.addStagedValues(key, time, logTime);
     }
 
-    private void loadTableResults(long asOf) {
+    private void loadTableResults(WindowKey key, long asOf) {
         resultTime = asOf;
         if (tables.length > 0) {
             Arrays.fill(results, 2 * store.getColumnCount(), results.length, 0);
-            records.loadResults(tableKey, asOf, results);
+            records.loadResults(key, asOf, results);
         }
     }
 

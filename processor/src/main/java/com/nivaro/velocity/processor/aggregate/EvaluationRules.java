@@ -6,6 +6,7 @@ import com.nivaro.velocity.processor.expression.Member;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.window.Lateness;
 import com.nivaro.velocity.processor.window.TimeWindow;
+import com.nivaro.velocity.processor.window.WindowKey;
 import com.nivaro.velocity.processor.window.WindowStore;
 import com.nivaro.velocity.protocol.SchemaProgress;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -80,8 +81,7 @@ public final class EvaluationRules {
      * event cannot be checked. A sliding window is read at {@code eventTime}, so that it has the events of every window
      * that contains the event. An event from before the stream had such a guard is checked at that moment.
      */
-    public boolean tryLoadAggregate(
-            KeyWindows key, ByteWriter keyValue, int aggregateId, long eventTime, long logTime) {
+    public boolean tryLoadAggregate(KeyWindows key, WindowKey keyValue, int aggregateId, long eventTime, long logTime) {
         int streamId = key.getDefinition().streamId();
         WindowStore store = key.getColumns().getStore();
         long asOf = logTime;
@@ -98,7 +98,7 @@ public final class EvaluationRules {
             asOf = Math.max(checkTime, oldestTime);
             store.beginEarlierReads(window.lengthMillis(), logTime);
         }
-        key.getResults().loadAggregate(aggregateId, keyValue.getArray(), 0, keyValue.getSize(), asOf);
+        key.getResults().loadAggregate(aggregateId, keyValue, asOf);
         store.endEarlierReads();
         return true;
     }

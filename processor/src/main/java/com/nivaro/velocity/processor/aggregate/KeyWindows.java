@@ -5,6 +5,7 @@ import com.nivaro.velocity.processor.definition.FieldDefinition;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.format.SizePrefix;
 import com.nivaro.velocity.processor.window.Lateness;
+import com.nivaro.velocity.processor.window.WindowKey;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.PackedText;
@@ -221,15 +222,29 @@ public final class KeyWindows implements AutoCloseable {
         SizePrefix.endContent(writer, prefixOffset);
     }
 
+    /** Like {@link #writeInput} for a {@link #KIND_EVENT} whose key has been encoded. */
+    public void writeEventInput(WindowKey value, long time, ByteWriter writer) {
+        int prefixOffset = beginInput(KIND_EVENT, writer);
+        operands.write(writer.writeBytes(value.getArray(), value.getOffset(), value.getLength())
+                .writeVarLong(time));
+        SizePrefix.endContent(writer, prefixOffset);
+    }
+
+    /** Hashes a value of this key. The result is valid until the next call of this instance that gets the bytes of a key. */
+    public WindowKey wrapKey(byte[] array, int keyOffset, int keyLength) {
+        return columns.wrapKey(array, keyOffset, keyLength);
+    }
+
     /** Adds the loaded event to a key and, if {@code loadsTotals}, loads its totals at {@code logTime}. */
-    public void addLoadedEvent(WindowOperation operation, byte[] array, long time, long logTime, boolean loadsTotals) {
-        columns.addEvent(operation, array, time, operands, logTime, loadsTotals);
+    public void addLoadedEvent(WindowKey value, long time, long logTime, boolean loadsTotals) {
+        columns.addEvent(value, time, operands, logTime, loadsTotals);
     }
 
     /** Adds a stored event that has no input. The columns that have a table were added after it. */
     public void replayEvent(WindowOperation operation, byte[] array, AggregatedEvent event, long logTime) {
         replayedOperands.loadEvent(event);
-        columns.addToReplayedColumns(operation, array, event.getTime(), replayedOperands, logTime, false);
+        columns.addToReplayedColumns(
+                columns.wrapKey(operation, array), event.getTime(), replayedOperands, logTime, false);
     }
 
     /**
@@ -244,7 +259,7 @@ public final class KeyWindows implements AutoCloseable {
         }
         long time = requireValidTime(operation.baseTime + content.readSignedVarLong());
         operands.read(content);
-        addLoadedEvent(operation, content.getArray(), time, logTime, false);
+        addLoadedEvent(columns.wrapKey(operation, content.getArray()), time, logTime, false);
         return getExpiryTime(time, logTime);
     }
 
@@ -261,14 +276,14 @@ public final class KeyWindows implements AutoCloseable {
             return logTime;
         }
         long time = readContent(operation.inputKind, content);
+        WindowKey value = columns.wrapKey(operation, content.getArray());
         if (operation.inputKind == KIND_EVENT) {
-            addLoadedEvent(operation, content.getArray(), time, logTime, false);
+            addLoadedEvent(value, time, logTime, false);
         } else if (operation.inputKind == KIND_BACKFILL) {
-            columns.backfillEvent(
-                    operation, content.getArray(), time, operands, markedColumns, logTime, hadActiveRulesAt);
+            columns.backfillEvent(value, time, operands, markedColumns, logTime, hadActiveRulesAt);
         } else {
             BitSet skipped = operation.inputKind == KIND_CORRECTION ? NO_COLUMNS : markedColumns;
-            columns.correctEvent(operation, content.getArray(), time, previousOperands, operands, skipped, logTime);
+            columns.correctEvent(value, time, previousOperands, operands, skipped, logTime);
         }
         return getExpiryTime(time, logTime);
     }
@@ -321,7 +336,11 @@ public final class KeyWindows implements AutoCloseable {
     }
 
     public void loadTotals(byte[] array, int keyOffset, int keyLength, long asOf) {
-        columns.loadResults(array, keyOffset, keyLength, asOf);
+        loadTotals(wrapKey(array, keyOffset, keyLength), asOf);
+    }
+
+    public void loadTotals(WindowKey value, long asOf) {
+        columns.loadResults(value, asOf);
     }
 
     /** Writes the loaded totals in the {@code aggregates} encoding. */

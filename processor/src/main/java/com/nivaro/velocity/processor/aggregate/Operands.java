@@ -1,11 +1,15 @@
 package com.nivaro.velocity.processor.aggregate;
 
 import com.nivaro.velocity.processor.aggregate.Column.Condition;
+import com.nivaro.velocity.processor.window.record.EventOperands;
+import com.nivaro.velocity.processor.window.record.RecordColumn;
+import com.nivaro.velocity.processor.window.record.RecordUpdate;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -20,28 +24,34 @@ import java.util.List;
 final class Operands {
     private static final int MAX_TEXT_BYTES = Limits.MAX_EVENT_BYTES;
 
+    /** The index of the value that counts add. The fields follow it. */
+    private static final int ONE_INDEX = EventOperands.ZERO_INDEX + 1;
+
+    private static final int FIRST_NUMBER_INDEX = ONE_INDEX + 1;
+
+    /** A value that is a term of another one, or 0 if a condition fails. */
+    private record Derivation(int sourceIndex, Column.Term term, long conditionBit) {}
+
     private final Condition[] conditions;
     private final Column.Field[] numberFields;
     private final Column.Field[] textFields;
+    private final Derivation[] derivations;
 
-    /** For each column, an index in {@link #numbers} or in {@link #textOffsets}. */
-    private final int[] operandByColumn;
+    /** Its values are the constants, the numeric fields, the texts and the derivations. */
+    private final EventOperands loaded;
+
+    private final int[] valueIndexByColumn;
 
     /** For each column, the bit of its condition, or 0 if it has none. */
     private final long[] conditionBitByColumn;
 
-    private final Column.Term[] termByColumn;
     private final boolean hasUnconditionalColumn;
+    private final ByteWriter eventTexts = new ByteWriter();
 
-    /** The value of each numeric field, then the 1 that counts add. */
-    private final long[] numbers;
+    /** The range of all texts in their array. */
+    private int textsStart;
 
-    private final ByteWriter texts = new ByteWriter();
-
-    /** The start of each text in {@link #texts}, then the end of the last. */
-    private final int[] textOffsets;
-
-    private long failedConditionBits;
+    private int textsEnd;
 
     Operands(List<Column> columns) {
         List<Condition> distinctConditions = columns.stream()
@@ -52,44 +62,120 @@ final class Operands {
         conditions = distinctConditions.toArray(Condition[]::new);
         numberFields = listFields(columns, false);
         textFields = listFields(columns, true);
-        operandByColumn = columns.stream().mapToInt(this::findOperand).toArray();
         conditionBitByColumn = columns.stream()
                 .mapToInt(column -> distinctConditions.indexOf(column.condition()))
                 .mapToLong(index -> index < 0 ? 0 : 1L << index)
                 .toArray();
-        termByColumn = columns.stream().map(Column::term).toArray(Column.Term[]::new);
         hasUnconditionalColumn = Arrays.stream(conditionBitByColumn).anyMatch(bit -> bit == 0);
-        numbers = new long[numberFields.length + 1];
-        numbers[numberFields.length] = 1;
-        textOffsets = new int[textFields.length + 1];
+        valueIndexByColumn = columns.stream().mapToInt(this::findValueIndex).toArray();
+        List<Derivation> derived = new ArrayList<>();
+        for (int index = 0; index < columns.size(); index++) {
+            Column column = columns.get(index);
+            long conditionBit = column.function().isInvertible() ? conditionBitByColumn[index] : 0;
+            if (conditionBit != 0 || column.term() != Column.Term.OPERAND) {
+                var derivation = new Derivation(valueIndexByColumn[index], column.term(), conditionBit);
+                if (!derived.contains(derivation)) {
+                    derived.add(derivation);
+                }
+                valueIndexByColumn[index] = getFirstDerivedIndex() + derived.indexOf(derivation);
+            }
+        }
+        derivations = derived.toArray(Derivation[]::new);
+        loaded = new EventOperands(getFirstDerivedIndex() + derivations.length);
+        loaded.values[ONE_INDEX] = 1;
     }
 
     void loadEvent(AggregatedEvent event) {
-        failedConditionBits = 0;
+        long failedBits = 0;
         for (int index = 0; index < conditions.length; index++) {
-            failedConditionBits |= conditions[index].matches(event) ? 0 : 1L << index;
+            failedBits |= conditions[index].matches(event) ? 0 : 1L << index;
         }
         for (int index = 0; index < numberFields.length; index++) {
-            numbers[index] = event.getNumber(numberFields[index]);
+            loaded.values[FIRST_NUMBER_INDEX + index] = event.getNumber(numberFields[index]);
         }
-        texts.clear();
-        for (int index = 0; index < textFields.length; index++) {
-            if (event.isPresent(textFields[index])) {
-                event.writeText(textFields[index].id(), texts);
-            } else {
-                texts.writeByte(0);
-            }
-            textOffsets[index + 1] = texts.getSize();
+        if (textFields.length > 0) {
+            loadTexts(event);
+        }
+        deriveValues(failedBits);
+    }
+
+    /** The input may be untrusted. The texts stay in its array. */
+    void read(ByteReader input) {
+        long failedBits = conditions.length == 0 ? 0 : input.readVarLong() ^ getAllConditionBits();
+        for (int index = 0; index < numberFields.length; index++) {
+            loaded.values[FIRST_NUMBER_INDEX + index] = input.readSignedVarLong();
+        }
+        if (textFields.length > 0) {
+            readTexts(input);
+        }
+        deriveValues(failedBits);
+    }
+
+    void write(ByteWriter writer) {
+        if (conditions.length > 0) {
+            writer.writeVarLong(loaded.failedConditionBits ^ getAllConditionBits());
+        }
+        for (int index = 0; index < numberFields.length; index++) {
+            writer.writeSignedVarLong(loaded.values[FIRST_NUMBER_INDEX + index]);
+        }
+        if (textFields.length > 0) {
+            writer.writeBytes(loaded.texts, textsStart, textsEnd - textsStart);
         }
     }
 
-    /** The input may be untrusted. */
-    void read(ByteReader input) {
-        failedConditionBits = conditions.length == 0 ? 0 : input.readVarLong() ^ getAllConditionBits();
-        for (int index = 0; index < numberFields.length; index++) {
-            numbers[index] = input.readSignedVarLong();
+    EventOperands getLoaded() {
+        return loaded;
+    }
+
+    /** The result is the same for all instances of one list of columns. */
+    RecordUpdate.ColumnInput describeInput(int column, RecordColumn state) {
+        return new RecordUpdate.ColumnInput(state, valueIndexByColumn[column], conditionBitByColumn[column]);
+    }
+
+    boolean isInAnyColumn() {
+        return hasUnconditionalColumn || (conditions.length > 0 && loaded.failedConditionBits != getAllConditionBits());
+    }
+
+    boolean isInColumn(int column) {
+        return (loaded.failedConditionBits & conditionBitByColumn[column]) == 0;
+    }
+
+    /** Returns the operand of a column that does not read a string. That of a count or a sum is 0 if its condition fails. */
+    long getNumber(int column) {
+        return loaded.values[valueIndexByColumn[column]];
+    }
+
+    /** Stages the operand of a column in the cell of its section. */
+    void stageOperand(int column, RecordColumn state) {
+        long value = getNumber(column);
+        if (state.kind() == RecordColumn.ValueKind.TEXT) {
+            state.section()
+                    .stageText(
+                            state.cell(), loaded.texts, EventOperands.getOffset(value), EventOperands.getLength(value));
+        } else {
+            state.section().stageNumber(state.cell(), value, value >> 63);
         }
-        texts.clear();
+    }
+
+    private void loadTexts(AggregatedEvent event) {
+        eventTexts.clear();
+        for (int index = 0; index < textFields.length; index++) {
+            int offset = eventTexts.getSize();
+            if (event.isPresent(textFields[index])) {
+                event.writeText(textFields[index].id(), eventTexts);
+            } else {
+                eventTexts.writeByte(0);
+            }
+            setText(index, offset, eventTexts.getSize() - offset);
+        }
+        loaded.texts = eventTexts.getArray();
+        textsStart = 0;
+        textsEnd = eventTexts.getSize();
+    }
+
+    private void readTexts(ByteReader input) {
+        loaded.texts = input.getArray();
+        textsStart = input.getOffset();
         for (int index = 0; index < textFields.length; index++) {
             int offset = input.getOffset();
             PackedText.validate(input);
@@ -97,57 +183,51 @@ final class Operands {
             if (length > MAX_TEXT_BYTES) {
                 throw new MalformedDataException("window input has a text of length=%s".formatted(length));
             }
-            textOffsets[index + 1] =
-                    texts.writeBytes(input.getArray(), offset, length).getSize();
+            setText(index, offset, length);
         }
+        textsEnd = input.getOffset();
     }
 
-    void write(ByteWriter writer) {
-        if (conditions.length > 0) {
-            writer.writeVarLong(failedConditionBits ^ getAllConditionBits());
+    private void setText(int index, int offset, int length) {
+        loaded.values[FIRST_NUMBER_INDEX + numberFields.length + index] = EventOperands.encodeRange(offset, length);
+    }
+
+    private void deriveValues(long failedBits) {
+        long[] values = loaded.values;
+        long magnitudeBits = 0;
+        for (int index = FIRST_NUMBER_INDEX; index < FIRST_NUMBER_INDEX + numberFields.length; index++) {
+            magnitudeBits |= values[index] ^ values[index] >> 63;
         }
-        for (int index = 0; index < numberFields.length; index++) {
-            writer.writeSignedVarLong(numbers[index]);
+        int index = getFirstDerivedIndex();
+        for (Derivation derivation : derivations) {
+            long value = (failedBits & derivation.conditionBit) == 0
+                    ? derivation.term.computeValue(values[derivation.sourceIndex])
+                    : 0;
+            magnitudeBits |= value ^ value >> 63;
+            values[index++] = value;
         }
-        if (textFields.length > 0) {
-            writer.writeBytes(texts.getArray(), 0, texts.getSize());
-        }
+        loaded.failedConditionBits = failedBits;
+        loaded.magnitudeBits = magnitudeBits;
     }
 
-    boolean isInAnyColumn() {
-        return hasUnconditionalColumn || (conditions.length > 0 && failedConditionBits != getAllConditionBits());
-    }
-
-    boolean isInColumn(int column) {
-        return (failedConditionBits & conditionBitByColumn[column]) == 0;
-    }
-
-    /** Returns the operand of a column that does not read a string, or 0 if its condition fails. */
-    long getNumber(int column) {
-        return isInColumn(column) ? termByColumn[column].computeValue(numbers[operandByColumn[column]]) : 0;
-    }
-
-    byte[] getTextArray() {
-        return texts.getArray();
-    }
-
-    int getTextOffset(int column) {
-        return textOffsets[operandByColumn[column]];
-    }
-
-    int getTextLength(int column) {
-        return textOffsets[operandByColumn[column] + 1] - getTextOffset(column);
+    private int getFirstDerivedIndex() {
+        return FIRST_NUMBER_INDEX + numberFields.length + textFields.length;
     }
 
     private long getAllConditionBits() {
         return -1L >>> (Long.SIZE - conditions.length);
     }
 
-    private int findOperand(Column column) {
+    private int findValueIndex(Column column) {
         Column.Field field = column.field();
-        return field == null
-                ? numberFields.length
-                : Arrays.asList(field.isText() ? textFields : numberFields).indexOf(field);
+        if (field == null) {
+            return ONE_INDEX;
+        }
+        return field.isText()
+                ? FIRST_NUMBER_INDEX
+                        + numberFields.length
+                        + Arrays.asList(textFields).indexOf(field)
+                : FIRST_NUMBER_INDEX + Arrays.asList(numberFields).indexOf(field);
     }
 
     private static Column.Field[] listFields(List<Column> columns, boolean isText) {

@@ -89,7 +89,7 @@ final class Probe {
             hash.putLongs(columns.computeTimeChecksums(logTime));
             return;
         }
-        columns.loadResults(key, 0, key.length, logTime);
+        columns.loadResults(columns.wrapKey(key, 0, key.length), logTime);
         for (int index = 0; index < columns.getColumns().size(); index++) {
             if (hasTextResult(columns, index)) {
                 ByteWriter text = columns.getTextResult(index);

@@ -31,7 +31,6 @@ public final class WindowSample implements AutoCloseable {
     private final FieldValues values;
     private final AggregatedEvent event;
     private final WindowOperation primaryKey = new WindowOperation();
-    private final WindowOperation addedKey = new WindowOperation();
     private final ByteWriter recordKey = new ByteWriter();
     private final ByteWriter fields = new ByteWriter();
     private final ByteWriter keyValue = new ByteWriter();
@@ -51,9 +50,11 @@ public final class WindowSample implements AutoCloseable {
             if (key.hasKey(event) && key.loadEvent(event)) {
                 keyValue.clear();
                 key.writeKey(event, keyValue);
-                addedKey.keyLength = keyValue.getSize();
-                addedKey.hash = key.getColumns().getStore().hashKey(keyValue.getArray(), 0, keyValue.getSize());
-                key.addLoadedEvent(addedKey, keyValue.getArray(), time, statistics.getLatestTime(), false);
+                key.addLoadedEvent(
+                        key.wrapKey(keyValue.getArray(), 0, keyValue.getSize()),
+                        time,
+                        statistics.getLatestTime(),
+                        false);
             }
         }
         if (statistics.getCount() % EVENTS_PER_SWEEP == 0) {

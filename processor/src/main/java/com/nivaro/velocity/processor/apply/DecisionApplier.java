@@ -78,6 +78,7 @@ public class DecisionApplier {
     /** Applies the rest of a {@code CommandType#DECIDE} after {@code body}, and returns the value of the outcome record. */
     public final byte[] applyDecision(DecisionBody body, ByteReader command) {
         loadState(body, command);
+        evaluator.selectKeys(null);
         if (!body.hasEvent()) {
             state.loadValues(body, null);
             return storeOutcome(body, evaluateDecision(evaluator, body, 0, progress.getLogTime()), null);
@@ -130,8 +131,7 @@ public class DecisionApplier {
     public final void applyAppendWithOutcome(
             byte[] payload, int start, int end, WindowOperation key, String reason, @Nullable AnswerSink sink) {
         DecisionBody body = readGuard(payload, start, end, key);
-        event.loadFields(payload, reader.getOffset(), reader.getRemaining());
-        state.loadValues(body, event);
+        loadGuardedEvent(body, start, key, append, reader);
         Verdict verdict = evaluator.evaluateUpdates(body, reason, append.getTime(), progress.getLogTime());
         if (!evaluator.isEventTooLate() && verdict.reason().equals(reason)) {
             applyVerdict(body, verdict, start, key, append, reader, sink);
@@ -163,14 +163,20 @@ public class DecisionApplier {
             AppendCommand header,
             ByteReader fields,
             @Nullable AnswerSink sink) {
-        event.loadFields(fields.getArray(), fields.getOffset(), fields.getRemaining());
-        state.loadValues(body, event);
+        loadGuardedEvent(body, start, key, header, fields);
         Verdict verdict = evaluateDecision(evaluator, body, header.getTime(), progress.getLogTime());
         if (!evaluator.isEventTooLate()) {
             applyVerdict(body, verdict, start, key, header, fields, sink);
         } else if (sink != null) {
             sink.refuse(ErrorCode.INVALID_INPUT, LATE_EVENT_MESSAGE);
         }
+    }
+
+    private void loadGuardedEvent(
+            DecisionBody body, int start, WindowOperation key, AppendCommand header, ByteReader fields) {
+        event.loadFields(fields.getArray(), fields.getOffset(), fields.getRemaining());
+        state.loadValues(body, event);
+        evaluator.selectKeys(events.beginEvent(fields.getArray(), start, key, header.getTime(), event));
     }
 
     /** Stores and aggregates the guarded event, whose values are in {@link #event}, and answers its append. */
@@ -220,8 +226,8 @@ public class DecisionApplier {
                     decisionId,
                     DecisionAnswer.beginAnswer(answer, false));
         }
-        events.getFeatureRecorder().recordValues(payload, start, key, event);
-        events.aggregateEvent(payload, start, key, header, isRejected ? null : event, verdict.isApproved(), answer);
+
+        events.aggregateEvent(payload, start, key, header, isRejected, verdict.isApproved(), answer);
         if (sink != null && answer != null) {
             sink.endAnswer();
         }

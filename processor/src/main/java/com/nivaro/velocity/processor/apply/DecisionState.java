@@ -8,6 +8,7 @@ import com.nivaro.velocity.processor.format.DecisionBody;
 import com.nivaro.velocity.processor.format.FieldValues;
 import com.nivaro.velocity.processor.format.KeyStateRecord;
 import com.nivaro.velocity.processor.format.LocalKeys;
+import com.nivaro.velocity.processor.state.KeyStateUpdates;
 import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -31,10 +32,11 @@ final class DecisionState {
     private final LocalKeys localKeys = new LocalKeys();
     private final ByteWriter fields = new ByteWriter();
 
-    /** By key index: the logged values, and the record keys of the local keys that are loaded. */
+    /** By key index: the logged values, and whether a local key is loaded. */
     private final byte[][] snapshots;
 
-    private final byte[] @Nullable [] recordKeys;
+    private final boolean[] isLoaded;
+    private @Nullable FieldValues loadedEvent;
 
     DecisionState(StreamDefinition stream, PartitionComponents components) {
         this.stream = stream;
@@ -49,7 +51,7 @@ final class DecisionState {
                 .distinct()
                 .toArray();
         snapshots = new byte[stream.keys().size()][];
-        recordKeys = new byte[stream.keys().size()][];
+        isLoaded = new boolean[stream.keys().size()];
     }
 
     FieldValues getValues() {
@@ -70,15 +72,20 @@ final class DecisionState {
             KeyStateRecord.loadFields(snapshots[0], values);
             return;
         }
-        Arrays.fill(recordKeys, null);
+        Arrays.fill(isLoaded, false);
+        loadedEvent = event;
         fields.clear();
         KeyStateRecord.copyFields(snapshots[0], fields);
         for (KeyDefinition key : localKeysByDecision[body.decisionIndex()]) {
-            byte[] recordKey = localKeys.findStateKey(key, body, event);
-            recordKeys[key.index()] = recordKey;
-            if (recordKey != null) {
+            isLoaded[key.index()] = localKeys.hasValue(key, body, event);
+            if (isLoaded[key.index()]) {
+                KeyStateUpdates updates = components.stateUpdates();
+                byte[] snapshot = snapshots[key.index()];
                 KeyStateRecord.copyFields(
-                        components.stateUpdates().resolveValue(recordKey, snapshots[key.index()]), fields);
+                        updates.isEmpty()
+                                ? snapshot
+                                : updates.resolveValue(createStateKey(key.index(), body), snapshot),
+                        fields);
             }
         }
         values.loadFields(fields.getArray(), 0, fields.getSize());
@@ -110,10 +117,14 @@ final class DecisionState {
             }
         }
         if (isUpdated) {
-            putRecord(
-                    keyIndex == 0 ? body.createStateKey() : Objects.requireNonNull(recordKeys[keyIndex]),
-                    KeyStateRecord.encodeValue(fields.toByteArray()));
+            putRecord(createStateKey(keyIndex, body), KeyStateRecord.encodeValue(fields.toByteArray()));
         }
+    }
+
+    private byte[] createStateKey(int keyIndex, DecisionBody body) {
+        return keyIndex == 0
+                ? body.createStateKey()
+                : Objects.requireNonNull(localKeys.findStateKey(stream.keys().get(keyIndex), body, loadedEvent));
     }
 
     private void putRecord(byte[] recordKey, byte[] value) {
@@ -123,7 +134,7 @@ final class DecisionState {
 
     private void removeUnloadedFields() {
         for (int keyIndex : statefulKeyIndexes) {
-            if (recordKeys[keyIndex] == null) {
+            if (!isLoaded[keyIndex]) {
                 values.removeFieldsOfKey(keyIndex);
             }
         }

@@ -4,6 +4,7 @@ import com.nivaro.velocity.processor.aggregate.AggregatedEvent;
 import com.nivaro.velocity.processor.aggregate.Coverage;
 import com.nivaro.velocity.processor.aggregate.EventStatistics;
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
+import com.nivaro.velocity.processor.aggregate.OwnKeys;
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.aggregate.ReplayRanges;
 import com.nivaro.velocity.processor.aggregate.WindowInputLog;
@@ -16,6 +17,7 @@ import com.nivaro.velocity.processor.format.FieldValues;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.state.ApplyProgress;
 import com.nivaro.velocity.processor.state.PartitionComponents;
+import com.nivaro.velocity.processor.window.WindowKey;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -46,8 +48,7 @@ final class EventAggregator {
 
     private final AggregatedEvent event;
     private final AggregatedEvent previousEvent;
-    private final WindowOperation localKey = new WindowOperation();
-    private final ByteWriter localKeyValue = new ByteWriter();
+    private final OwnKeys ownKeys;
     private final WindowOperation storedKey = new WindowOperation();
     private final List<WindowOperation> queuedKeys = new ArrayList<>();
     private final ByteReader reader = new ByteReader();
@@ -63,6 +64,7 @@ final class EventAggregator {
         statistics = windows.getStatistics(stream.id());
         keys = windows.listWindows(stream.id()).toArray(KeyWindows[]::new);
         primary = keys[0];
+        ownKeys = new OwnKeys(List.of(keys));
         // A window must not keep whole events beyond their retention.
         boolean outlivesWindows = !stream.hasRetention()
                 || stream.retentionMillis() >= primary.getColumns().getLongestReplayedMillis();
@@ -74,20 +76,11 @@ final class EventAggregator {
     }
 
     /**
-     * Adds a new event to all its keys. If {@code loadsTotals}, the primary key's totals are then loaded, including it.
+     * Selects a new event for {@link #addEvent}, and returns its keys. Its guard may still set mutable {@code values}.
      *
      * @param array has the event's record key from {@code recordKeyOffset}, which ends with {@code primaryKey}
      */
-    void addEvent(
-            byte[] array,
-            int recordKeyOffset,
-            WindowOperation primaryKey,
-            long time,
-            FieldValues values,
-            boolean isApproved,
-            boolean loadsTotals) {
-        long logTime = progress.getLogTime();
-        statistics.addEvent(time);
+    OwnKeys selectEvent(byte[] array, int recordKeyOffset, WindowOperation primaryKey, long time, FieldValues values) {
         event.wrap(
                 array,
                 recordKeyOffset,
@@ -95,27 +88,36 @@ final class EventAggregator {
                 time,
                 values,
                 windows.getRules().wasActiveAt(progress.getOffset()));
+        ownKeys.loadKeys(event, array, primaryKey);
+        return ownKeys;
+    }
+
+    /** Adds the selected event to all its keys. If {@code loadsTotals}, the primary key's totals are then loaded, including it. */
+    void addEvent(long time, boolean isApproved, boolean loadsTotals) {
+        long logTime = progress.getLogTime();
+        statistics.addEvent(time);
         event.setApproved(isApproved);
+        WindowKey primaryKey = ownKeys.getPrimaryKey();
         if (primary.loadEvent(event)) {
-            primary.addLoadedEvent(primaryKey, array, time, logTime, loadsTotals);
+            primary.addLoadedEvent(primaryKey, time, logTime, loadsTotals);
             if (replayRanges == null) {
-                long expiryTime = primary.getExpiryTime(time, logTime);
-                primary.writeInput(KeyWindows.KIND_EVENT, event, inputLog.beginInputs(expiryTime, logTime));
+                recordInput(primary, primaryKey, time, logTime);
             } else {
                 replayRanges.addEvent(progress.getOffset(), time, logTime, logTime - primary.getReplayCutoff(logTime));
             }
         } else if (loadsTotals) {
-            primary.loadTotals(array, primaryKey.keyOffset, primaryKey.keyLength, logTime);
+            primary.loadTotals(primaryKey, logTime);
         }
         for (int keyIndex = 1; keyIndex < keys.length; keyIndex++) {
             KeyWindows key = keys[keyIndex];
-            if (!key.hasKey(event) || !key.loadEvent(event)) {
-                continue;
-            }
-            if (key.getDefinition().isSecondary()) {
+            WindowKey localKey = ownKeys.findKey(keyIndex);
+            if (localKey != null) {
+                if (key.loadEvent(event)) {
+                    key.addLoadedEvent(localKey, time, logTime, false);
+                    recordInput(key, localKey, time, logTime);
+                }
+            } else if (key.getDefinition().isSecondary() && key.hasKey(event) && key.loadEvent(event)) {
                 addDelta(key, KeyWindows.KIND_EVENT);
-            } else {
-                addToLocalKey(key, time, logTime);
             }
         }
     }
@@ -194,15 +196,8 @@ final class EventAggregator {
         storedKey.keyLength = reader.getRemaining();
     }
 
-    /** Adds the loaded event without decoding its input. */
-    private void addToLocalKey(KeyWindows key, long time, long logTime) {
-        localKeyValue.clear();
-        key.writeKey(event, localKeyValue);
-        localKey.keyOffset = 0;
-        localKey.keyLength = localKeyValue.getSize();
-        localKey.hash = key.getColumns().getStore().hashKey(localKeyValue.getArray(), 0, localKeyValue.getSize());
-        key.addLoadedEvent(localKey, localKeyValue.getArray(), time, logTime, false);
-        key.writeInput(KeyWindows.KIND_EVENT, event, inputLog.beginInputs(key.getExpiryTime(time, logTime), logTime));
+    private void recordInput(KeyWindows key, WindowKey value, long time, long logTime) {
+        key.writeEventInput(value, time, inputLog.beginInputs(key.getExpiryTime(time, logTime), logTime));
     }
 
     /** Applies or queues an input with the loaded event and operands. */

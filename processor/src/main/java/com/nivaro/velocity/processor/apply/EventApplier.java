@@ -1,6 +1,7 @@
 package com.nivaro.velocity.processor.apply;
 
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
+import com.nivaro.velocity.processor.aggregate.OwnKeys;
 import com.nivaro.velocity.processor.aggregate.WindowOperation;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.AppendCommand;
@@ -38,10 +39,6 @@ public final class EventApplier {
         values = new FieldValues(stream.fields());
     }
 
-    FeatureRecorder getFeatureRecorder() {
-        return features;
-    }
-
     EventAggregator getAggregator() {
         return aggregator;
     }
@@ -64,34 +61,46 @@ public final class EventApplier {
         records.endRecord();
 
         values.loadFields(payload, fields.getOffset(), fields.getRemaining());
-        features.recordValues(payload, start, key, values);
+        beginEvent(payload, start, key, header.getTime(), values);
         ByteWriter answer = sink == null ? null : sink.beginAnswer();
-        aggregateEvent(payload, start, key, header, values, /* isApproved= */ true, answer);
+        aggregateEvent(payload, start, key, header, /* isRejected= */ false, /* isApproved= */ true, answer);
         if (sink != null && answer != null) {
             sink.endAnswer();
         }
     }
 
     /**
-     * Adds a new event to its keys, and writes the answer of its append unless {@code answer} is null.
+     * Selects a new event for {@link #aggregateEvent}, reads its features, and returns its keys. It changes no state.
      *
      * @param payload has the event's record key from {@code start}, which ends with {@code key}
-     * @param fields null if a decision has rejected the event, which then counts in no aggregate
+     */
+    OwnKeys beginEvent(byte[] payload, int start, WindowOperation key, long time, FieldValues fields) {
+        OwnKeys keys = aggregator.selectEvent(payload, start, key, time, fields);
+        features.loadValues(keys);
+        return keys;
+    }
+
+    /**
+     * Adds the event of {@link #beginEvent} to its keys, and writes the answer of its append unless {@code answer} is null.
+     *
+     * @param payload has the event's record key from {@code start}, which ends with {@code key}
+     * @param isRejected whether a decision has rejected the event, which then counts in no aggregate
      */
     void aggregateEvent(
             byte[] payload,
             int start,
             WindowOperation key,
             AppendCommand command,
-            @Nullable FieldValues fields,
+            boolean isRejected,
             boolean isApproved,
             @Nullable ByteWriter answer) {
+        features.keepValues();
         if (command.excludesCurrent()) {
             firstAnswers.storeAnswer(primary, payload, start, key, command.getTime());
         }
         boolean loadsTotals = answer != null && !command.excludesCurrent();
-        if (fields != null) {
-            aggregator.addEvent(payload, start, key, command.getTime(), fields, isApproved, loadsTotals);
+        if (!isRejected) {
+            aggregator.addEvent(command.getTime(), isApproved, loadsTotals);
         } else if (loadsTotals) {
             primary.loadTotals(payload, key.keyOffset, key.keyLength, progress.getLogTime());
         }

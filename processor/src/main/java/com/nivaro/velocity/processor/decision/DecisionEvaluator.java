@@ -1,6 +1,7 @@
 package com.nivaro.velocity.processor.decision;
 
 import com.nivaro.velocity.processor.aggregate.EvaluationRules;
+import com.nivaro.velocity.processor.aggregate.OwnKeys;
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.definition.DecisionDefinition;
 import com.nivaro.velocity.processor.definition.DecisionTarget;
@@ -73,6 +74,11 @@ public final class DecisionEvaluator {
         rules = windows.getRules();
         values = new DecisionValues(stream, windows, event, state);
         evaluator = new Evaluator(values);
+    }
+
+    /** Sets the keys of the guarded event for the next evaluations. With null, they are derived from each request. */
+    public void selectKeys(@Nullable OwnKeys keys) {
+        values.selectKeys(keys);
     }
 
     /**

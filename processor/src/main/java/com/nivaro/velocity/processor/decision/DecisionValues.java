@@ -3,6 +3,7 @@ package com.nivaro.velocity.processor.decision;
 import com.nivaro.velocity.processor.aggregate.AggregateResults;
 import com.nivaro.velocity.processor.aggregate.EvaluationRules;
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
+import com.nivaro.velocity.processor.aggregate.OwnKeys;
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.expression.Member;
@@ -12,6 +13,7 @@ import com.nivaro.velocity.processor.format.FieldValues;
 import com.nivaro.velocity.processor.format.LocalKeys;
 import com.nivaro.velocity.processor.window.CalendarWindow;
 import com.nivaro.velocity.processor.window.TimeWindow;
+import com.nivaro.velocity.processor.window.WindowKey;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.Objects;
@@ -31,6 +33,7 @@ final class DecisionValues implements MemberValues {
     private final FieldValues state;
     private final FieldValues[] parametersByDecision;
     private final ByteReader reader = new ByteReader();
+    private @Nullable OwnKeys selectedKeys;
     private @Nullable DecisionBody body;
     private long eventTime;
     private long logTime;
@@ -59,6 +62,10 @@ final class DecisionValues implements MemberValues {
         checkedTime = checksEventTime ? timeOfEvent : entryLogTime;
         loadedAggregate = null;
         loadParameters(request);
+    }
+
+    void selectKeys(@Nullable OwnKeys eventKeys) {
+        selectedKeys = eventKeys;
     }
 
     FieldValues loadParameters(DecisionBody request) {
@@ -112,7 +119,7 @@ final class DecisionValues implements MemberValues {
                 && loadedAggregate.keyIndex() == member.keyIndex()) {
             return aggregates.getPresence(aggregateId);
         }
-        ByteWriter keyValue = localKeys.findValue(key.getDefinition(), getBody(), event);
+        WindowKey keyValue = findKey(key);
         if (keyValue == null) {
             return Presence.ABSENT;
         }
@@ -124,13 +131,20 @@ final class DecisionValues implements MemberValues {
                 && window instanceof CalendarWindow
                 && checkedTime >= window.getExpiryTime(logTime);
         if (checkedTime >= logTime) {
-            aggregates.loadAggregate(
-                    aggregateId, keyValue.getArray(), 0, keyValue.getSize(), isInNextPeriod ? checkedTime : logTime);
+            aggregates.loadAggregate(aggregateId, keyValue, isInNextPeriod ? checkedTime : logTime);
         } else if (!rules.tryLoadAggregate(key, keyValue, aggregateId, checkedTime, logTime)) {
             return Presence.EXPIRED;
         }
         loadedAggregate = member;
         return aggregates.getPresence(aggregateId);
+    }
+
+    private @Nullable WindowKey findKey(KeyWindows key) {
+        if (selectedKeys != null) {
+            return selectedKeys.findKey(key.getDefinition().index());
+        }
+        ByteWriter value = localKeys.findValue(key.getDefinition(), getBody(), event);
+        return value == null ? null : key.wrapKey(value.getArray(), 0, value.getSize());
     }
 
     private AggregateResults getResults(Member aggregate) {

@@ -38,7 +38,7 @@ public record EventFilter(
     /** Every filter uses the standard comparisons if the event {@code wasStoredUnderRules} of the second feature level. */
     public boolean matches(Evaluator event, boolean wasStoredUnderRules) {
         event.setUsesStandardComparisons(usesStandardComparisons || wasStoredUnderRules);
-        return event.evaluateExpression(condition, isLegacy) != 0 && !event.hasFailed();
+        return event.isSatisfied(condition, isLegacy);
     }
 
     /** Returns whether the two filters are spellings of one {@link Expression}. */

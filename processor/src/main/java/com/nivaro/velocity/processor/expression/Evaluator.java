@@ -42,6 +42,20 @@ public final class Evaluator {
         return evaluate(expression.root);
     }
 
+    /** Returns whether {@link #evaluateExpression} would yield true without a failure. It leaves {@link #hasFailed} undefined. */
+    public boolean isSatisfied(Expression condition, boolean usesV010Rules) {
+        MemberTest[] tests = condition.tests;
+        if (tests == null) {
+            return evaluateExpression(condition, usesV010Rules) != 0 && !hasFailed();
+        }
+        for (MemberTest test : tests) {
+            if (!test.holdsFor(values)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /**
      * Selects the rules of the next evaluations. Without them, as up to release 0.2.0, the double -0.0 is less than the
      * integer 0, strings are ordered by UTF-16 unit, and the cost of a string is that of the longest with its name.

@@ -21,12 +21,16 @@ public final class Expression {
     /** For each mention of a string member, that member alone. */
     final Member[][] exactStringMentions;
 
+    /** Null unless the expression is a conjunction of such tests. */
+    final MemberTest @Nullable [] tests;
+
     private final List<Member> readMembers;
     private final byte[] encoding;
 
     private Expression(Instruction root, List<Member> members) {
         this.root = root;
         encoding = root.encode();
+        tests = MemberTest.matchConjunction(root);
         List<Instruction> accesses =
                 root.listInstructions().stream().filter(Instruction::hasMember).toList();
         readMembers = accesses.stream().map(Instruction::getMember).distinct().toList();

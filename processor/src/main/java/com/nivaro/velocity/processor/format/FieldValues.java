@@ -6,6 +6,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A reusable view of validated {@code fields}, with defaults filled in. It is valid until its array changes. */
 public final class FieldValues {
@@ -19,6 +20,9 @@ public final class FieldValues {
     private final int[] offsets;
 
     private final int[] textLengths;
+    /** What {@link #writeMutableFields} writes if none is stored or removed, once it has done so. */
+    private byte @Nullable [] mutableDefaults;
+
     private final ByteReader reader = new ByteReader();
     private byte[] array = {};
     private byte[] overlayArray = {};
@@ -140,16 +144,28 @@ public final class FieldValues {
 
     /** Writes the present values of the mutable fields, including defaults. */
     public ByteWriter writeMutableFields(ByteWriter writer) {
+        for (int id = 0; id < fields.length; id++) {
+            if (Math.abs(loadNumbers[id]) == loadCount && fields[id].mutable()) {
+                return writeEachMutableField(writer);
+            }
+        }
+        if (mutableDefaults == null) {
+            mutableDefaults = writeEachMutableField(new ByteWriter()).toByteArray();
+        }
+        return writer.writeBytes(mutableDefaults);
+    }
+
+    public static void writeHeader(FieldDefinition field, ByteWriter writer) {
+        writer.writeVarLong(field.id() * 2L + (field.isText() ? 1 : 0));
+    }
+
+    private ByteWriter writeEachMutableField(ByteWriter writer) {
         for (FieldDefinition field : fields) {
             if (field.mutable()) {
                 writeField(field, writer);
             }
         }
         return writer;
-    }
-
-    public static void writeHeader(FieldDefinition field, ByteWriter writer) {
-        writer.writeVarLong(field.id() * 2L + (field.isText() ? 1 : 0));
     }
 
     private void decodeFields(ByteReader encoded, int offsetMask) {

@@ -13,23 +13,36 @@ public final class LocalKeys {
     private final ByteReader text = new ByteReader();
 
     /**
-     * Returns the {@code text} of each field of {@code key}, valid until the next call, or null if the event lacks the key.
+     * Returns whether the decision has a value of {@code key}.
      *
      * @param event null if the decision is on a key, which must then be {@code key} if that is local, or its event is absent
      */
+    public boolean hasValue(KeyDefinition key, DecisionBody body, @Nullable FieldValues event) {
+        if (body.getLocalFieldCount() > 0 && key.isLocal()) {
+            return true;
+        }
+        for (int index = 1; index < key.fields().size(); index++) {
+            int fieldId = key.fields().get(index).id();
+            if (event == null || !event.isPresent(fieldId) || !(key.limitsValues() || hasKeySize(event, fieldId))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the {@code text} of each field of {@code key}, valid until the next call, or null unless {@link #hasValue}. */
     public @Nullable ByteWriter findValue(KeyDefinition key, DecisionBody body, @Nullable FieldValues event) {
+        if (!hasValue(key, body, event)) {
+            return null;
+        }
         value.clear();
         value.writeBytes(body.array(), body.keyOffset(), body.keyLength());
         if (body.getLocalFieldCount() > 0 && key.isLocal()) {
             return value.writeBytes(
                     body.array(), body.localFieldsOffset(), body.parametersOffset() - body.localFieldsOffset());
         }
-        for (int index = 1; index < key.fields().size(); index++) {
-            int fieldId = key.fields().get(index).id();
-            if (event == null || !event.isPresent(fieldId) || !(key.limitsValues() || hasKeySize(event, fieldId))) {
-                return null;
-            }
-            event.writeText(fieldId, value);
+        for (int index = 1; event != null && index < key.fields().size(); index++) {
+            event.writeText(key.fields().get(index).id(), value);
         }
         return value;
     }

@@ -81,6 +81,11 @@ public final class KeyStateUpdates {
         }
     }
 
+    /** Returns whether every record has the value of the snapshot that was resolved last. */
+    public boolean isEmpty() {
+        return updatesByKey.isEmpty();
+    }
+
     /** Returns the current value of a record that had {@code snapshotValue} in the snapshot that was resolved last. */
     public byte[] resolveValue(byte[] key, byte[] snapshotValue) {
         Update update = updatesByKey.get(ByteBuffer.wrap(key));

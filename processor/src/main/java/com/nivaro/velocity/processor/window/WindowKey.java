@@ -15,7 +15,11 @@ public final class WindowKey {
     long firstWord;
     long secondWord;
 
+    private long serial = 1;
+
+    /** The bytes must not change until the next call. */
     public WindowKey wrap(long keyHash, byte[] keyArray, int keyOffset, int keyLength) {
+        serial++;
         hash = (int) keyHash;
         array = keyArray;
         offset = keyOffset;
@@ -24,6 +28,11 @@ public final class WindowKey {
         firstWord = readWord(keyArray, keyOffset, keyLength);
         secondWord = readWord(keyArray, keyOffset + Long.BYTES, keyLength - Long.BYTES);
         return this;
+    }
+
+    /** Returns a positive number that changes with every {@link #wrap}, so that a user can keep what it has found for this key. */
+    public long getSerial() {
+        return serial;
     }
 
     public byte[] getArray() {

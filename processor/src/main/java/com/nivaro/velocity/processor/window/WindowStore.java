@@ -33,7 +33,7 @@ public final class WindowStore implements AutoCloseable {
     private final Hasher64 hasher;
     private final int columnCount;
     private final Prefetcher prefetcher = new Prefetcher();
-    private final WindowKey key = new WindowKey();
+    private final WindowKey wrappedKey = new WindowKey();
 
     private final int[] prefetchHashes = new int[MAX_PREFETCH_COUNT];
     private WindowTable[] tables;
@@ -177,10 +177,15 @@ public final class WindowStore implements AutoCloseable {
             long[] values,
             long logTime,
             long @Nullable [] totals) {
+        add(wrappedKey.wrap(hash, array, offset, length), eventTime, values, logTime, totals);
+    }
+
+    /** The same for a key that has been wrapped. */
+    public void add(WindowKey key, long eventTime, long[] values, long logTime, long @Nullable [] totals) {
         if (eventTime > Descriptor.MAX_TIME) {
             throw new IllegalStateException("eventTime=%s exceeds %s".formatted(eventTime, Descriptor.MAX_TIME));
         }
-        beginAccess(hash, array, offset, length);
+        beginAccess();
         this.logTime = logTime;
         if (totals != null) {
             Arrays.fill(totals, 0, 2 * columnCount, 0);
@@ -208,7 +213,12 @@ public final class WindowStore implements AutoCloseable {
      * takes a step per event between the cutoff of {@code asOf} and that of the last read or sweep.
      */
     public void read(long hash, byte[] array, int offset, int length, long asOf, long[] totals) {
-        beginAccess(hash, array, offset, length);
+        read(wrappedKey.wrap(hash, array, offset, length), asOf, totals);
+    }
+
+    /** The same for a key that has been wrapped. */
+    public void read(WindowKey key, long asOf, long[] totals) {
+        beginAccess();
         Arrays.fill(totals, 0, 2 * columnCount, 0);
         if (earlierWindowMillis > 0) {
             for (WindowTable table : tables) {
@@ -369,14 +379,10 @@ public final class WindowStore implements AutoCloseable {
         return isBehind;
     }
 
-    private void beginAccess(long hash, byte[] array, int offset, int length) {
-        key.wrap(hash, array, offset, length);
-        beginAccess();
-    }
-
     /** Each step loads what the one before it has located, for all tables at once. */
     private void loadAnnouncedKeys() {
-        for (KeyTable.PrefetchStep step : KeyTable.PREFETCH_STEPS) {
+        for (int index = 0; tables.length > 0 && index < KeyTable.PREFETCH_STEPS.size(); index++) {
+            KeyTable.PrefetchStep step = KeyTable.PREFETCH_STEPS.get(index);
             for (WindowTable table : tables) {
                 KeyTable keys = table.findKeys();
                 if (keys != null) {

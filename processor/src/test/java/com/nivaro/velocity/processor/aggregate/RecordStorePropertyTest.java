@@ -12,10 +12,12 @@ import com.nivaro.velocity.processor.window.FirstLastTable;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.processor.window.WindowKey;
 import com.nivaro.velocity.processor.window.WindowStore;
+import com.nivaro.velocity.processor.window.record.EventOperands;
 import com.nivaro.velocity.processor.window.record.RecordColumn;
 import com.nivaro.velocity.processor.window.record.RecordCursor;
 import com.nivaro.velocity.processor.window.record.RecordSnapshots;
 import com.nivaro.velocity.processor.window.record.RecordStore;
+import com.nivaro.velocity.processor.window.record.RecordUpdate;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
@@ -183,6 +185,11 @@ class RecordStorePropertyTest {
         private final List<RecordColumn> states;
         private final List<AggregateTable> expectedTables;
         private final WindowStore expectedStore;
+        private final RecordUpdate update;
+
+        /** Its values are 0, 1, the number and the text. */
+        private final EventOperands operands = new EventOperands(4);
+
         private final boolean isAdded;
         private final int extremeValueInterval;
 
@@ -205,6 +212,18 @@ class RecordStorePropertyTest {
                     new BitSet(), states.stream().map(RecordColumn::table).toList());
             boolean keepsExpiredEntries = random.nextBoolean();
             List.of(store, expectedStore).forEach(each -> each.setKeepsExpiredEntries(keepsExpiredEntries));
+            update = new RecordUpdate(
+                    records,
+                    states.stream()
+                            .map(state -> new RecordUpdate.ColumnInput(
+                                    state,
+                                    switch (state.kind()) {
+                                        case COUNT -> 1;
+                                        case NUMBER, TIME -> 2;
+                                        case TEXT -> 3;
+                                    },
+                                    0))
+                            .toList());
         }
 
         void addEvent(int keyIndex) {
@@ -216,6 +235,7 @@ class RecordStorePropertyTest {
                     : pick(random, List.of(0L, time - START_TIME, random.nextLong(-300, 300), random.nextLong() >> 20));
             byte[] text = Requests.encodeText("t".repeat(random.nextInt(isExtreme ? 80 : 28)) + random.nextInt(9));
             boolean isBackfilled = isAdded && random.nextInt(5) == 0;
+            boolean isStaged = isBackfilled || random.nextInt(8) == 0;
             for (int index = 0; index < columns.size(); index++) {
                 AggregateTable expected = expectedTables.get(index);
                 expected.setBackfilled(isBackfilled);
@@ -223,18 +243,30 @@ class RecordStorePropertyTest {
                 if (isBackfilled) {
                     state.section().markBackfilled();
                 }
+                long value = columns.get(index).field() == null ? 1 : number;
                 if (columns.get(index).isText()) {
-                    state.section().stageText(state.cell(), text, 0, text.length);
                     expected.addText(key, time, text, 0, text.length, logTime);
                 } else {
-                    long value = columns.get(index).field() == null ? 1 : number;
-                    state.section().stageNumber(state.cell(), value, value >> 63);
                     expected.addNumber(key, time, value, value >> 63, logTime);
+                }
+                if (isStaged && columns.get(index).isText()) {
+                    state.section().stageText(state.cell(), text, 0, text.length);
+                } else if (isStaged) {
+                    state.section().stageNumber(state.cell(), value, value >> 63);
                 }
             }
             store.prefetch(key.getHash());
             store.beginAccess();
-            records.addStagedValues(key, time, logTime);
+            if (isStaged) {
+                records.addStagedValues(key, time, logTime);
+                return;
+            }
+            operands.values[1] = 1;
+            operands.values[2] = number;
+            operands.values[3] = EventOperands.encodeRange(0, text.length);
+            operands.texts = text;
+            operands.magnitudeBits = number ^ number >> 63;
+            update.addEvent(key, time, operands, logTime);
         }
 
         void compareKey(int keyIndex) {

@@ -6,6 +6,7 @@ import com.nivaro.velocity.processor.compiler.ExpressionCompiler;
 import com.nivaro.velocity.processor.compiler.YamlValue;
 import com.nivaro.velocity.processor.definition.FieldDefinition;
 import com.nivaro.velocity.processor.definition.Members;
+import com.nivaro.velocity.processor.expression.Evaluator;
 import com.nivaro.velocity.processor.expression.Expression;
 import com.nivaro.velocity.processor.expression.ValueType;
 import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
@@ -15,6 +16,7 @@ import dev.cel.bundle.CelFactory;
 import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelRuntime;
 import dev.cel.runtime.Program;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -98,6 +101,36 @@ class ExpressionPropertyTest {
             }
         }
         assertThat(resultCount).isPositive();
+    }
+
+    @Test
+    void satisfiesAComparisonWithAConstantExactlyIfItEvaluatesToTrue() {
+        RandomExpressions generator = new RandomExpressions(new Random(1));
+        List<String> terms = new ArrayList<>();
+        for (String operator : List.of("==", "!=", "<", "<=", ">", ">=")) {
+            INTEGERS.forEach(number -> terms.addAll(List.of(
+                    "event.amount %s %s".formatted(operator, number), "%s %s event.time".formatted(number, operator))));
+            STRINGS.forEach(text -> terms.addAll(List.of(
+                    "event.name %s '%s'".formatted(operator, text), "'%s' %s event.id".formatted(text, operator))));
+        }
+        TestValues.MEMBERS.stream()
+                .filter(member -> member.type() == ValueType.BOOL)
+                .forEach(member -> terms.add(member.toString()));
+        int satisfiedCount = 0;
+        for (String term : terms) {
+            for (String form : List.of("%s", "!(%s)", "%s && " + generator.pickElement(terms))) {
+                Expression condition = TestValues.compileCondition(form.formatted(term));
+                for (int round = 0; round < 30; round++) {
+                    TestValues values = new TestValues(generateValues(generator), false);
+                    boolean expected = Boolean.TRUE.equals(values.evaluateExpression(condition, false));
+                    assertThat(new Evaluator(values).isSatisfied(condition, false))
+                            .as("%s with %s", form.formatted(term), values)
+                            .isEqualTo(expected);
+                    satisfiedCount += expected ? 1 : 0;
+                }
+            }
+        }
+        assertThat(satisfiedCount).isGreaterThan(terms.size());
     }
 
     /** Infinity and NaN need one of these operands or a division, and the last is a digit beyond ASCII. */

@@ -32,30 +32,45 @@ public final class DistinctSection extends Section {
     }
 
     @Override
-    boolean tryMergeRow(Rows rows, long rowTime, boolean isSnapshot) {
-        loadCells(rowTime, isSnapshot);
-        int removedRow = rows.getRowCount();
-        do {
-            removedRow = rows.findRowBefore(removedRow, FIRST_WORD_CELL, cells[FIRST_WORD_CELL]);
-        } while (removedRow >= 0 && rows.getCell(removedRow, SECOND_WORD_CELL) != cells[SECOND_WORD_CELL]);
-        if (removedRow >= 0 && rows.getTime(removedRow) >= rowTime) {
-            return true;
+    boolean tryAddEvent(Rows rows, long time, EventOperands event, long valueIndexes, long logTime) {
+        if (!hasRoom(rows)) {
+            return false;
         }
-        int row = rows.getRowCount();
-        while (row > 0 && precedesRow(rows, row - 1)) {
-            row--;
-        }
-        if (removedRow < 0 && rows.getRowCount() <= cap) {
-            rows.replaceRows(row, row, cells);
-        } else if (row > 0) {
-            rows.moveRow(Math.max(removedRow, 0), row - 1, cells);
+        long rowTime = computeRowTime(time);
+        if ((rows.getRowCount() > 0 && rowTime == rows.getLatestTime())
+                || tryExpireRowsBefore(rows, rowTime, logTime)) {
+            long value = event.values[(int) valueIndexes];
+            if (isText) {
+                loadText(event.texts, EventOperands.getOffset(value), EventOperands.getLength(value));
+            } else {
+                loadWords(value, 0);
+            }
+            mergeCells(rows, rowTime);
         }
         return true;
     }
 
     @Override
-    void computeResult(Rows rows, int firstRow, int columnIndex, long[] results) {
-        results[resultIndexes[columnIndex]] = (long) rows.getRowCount() - firstRow;
+    boolean tryMergeRow(Rows rows, long rowTime, boolean isSnapshot) {
+        long low = operands[2 * FIRST_WORD_CELL];
+        long high = operands[2 * FIRST_WORD_CELL + 1];
+        if (isText && !isSnapshot) {
+            loadText(textArray, (int) low, (int) high);
+        } else {
+            loadWords(low, isSnapshot ? high : 0);
+        }
+        mergeCells(rows, rowTime);
+        return true;
+    }
+
+    @Override
+    void computeResult(Rows rows, int firstRow, int cell, long[] results, int resultIndex) {
+        results[resultIndex] = (long) rows.getRowCount() - firstRow;
+    }
+
+    @Override
+    void loadResults(Rows rows, long asOf, long[] results) {
+        computeResult(rows, rows.findRowAfter(prepareReads(asOf)[0]), FIRST_WORD_CELL, results, getResultIndex(0));
     }
 
     @Override
@@ -72,16 +87,37 @@ public final class DistinctSection extends Section {
         return time;
     }
 
-    private void loadCells(long rowTime, boolean isSnapshot) {
-        long low = operands[2 * FIRST_WORD_CELL];
-        long high = operands[2 * FIRST_WORD_CELL + 1];
-        cells[Rows.TIME_CELL] = rowTime;
-        if (isText && !isSnapshot) {
-            textWords.encodeText(textArray, (int) low, (int) high, cells, FIRST_WORD_CELL);
-        } else {
-            cells[FIRST_WORD_CELL] = low;
-            cells[SECOND_WORD_CELL] = isSnapshot ? high : 0;
+    private void mergeCells(Rows rows, long rowTime) {
+        int removedRow = rows.getRowCount();
+        do {
+            removedRow = rows.findRowBefore(removedRow, FIRST_WORD_CELL, cells[FIRST_WORD_CELL]);
+        } while (removedRow >= 0 && rows.getCell(removedRow, SECOND_WORD_CELL) != cells[SECOND_WORD_CELL]);
+        if (removedRow < 0 || rows.getTime(removedRow) < rowTime) {
+            insertCells(rows, rowTime, removedRow);
         }
+    }
+
+    /** {@code removedRow} is the earlier one of the value, or -1. */
+    private void insertCells(Rows rows, long rowTime, int removedRow) {
+        cells[Rows.TIME_CELL] = rowTime;
+        int row = rows.getRowCount();
+        while (row > 0 && precedesRow(rows, row - 1)) {
+            row--;
+        }
+        if (removedRow < 0 && rows.getRowCount() <= cap) {
+            rows.replaceRows(row, row, cells);
+        } else if (row > 0) {
+            rows.moveRow(Math.max(removedRow, 0), row - 1, cells);
+        }
+    }
+
+    private void loadText(byte[] array, int offset, int length) {
+        textWords.encodeText(array, offset, length, cells, FIRST_WORD_CELL);
+    }
+
+    private void loadWords(long firstWord, long secondWord) {
+        cells[FIRST_WORD_CELL] = firstWord;
+        cells[SECOND_WORD_CELL] = secondWord;
     }
 
     private boolean precedesRow(Rows rows, int row) {

@@ -17,6 +17,15 @@ public final class ExtremumSection extends Section {
         this.isMaximum = isMaximum;
     }
 
+    /** Handles an event that the latest row dominates. */
+    @Override
+    boolean tryAddEvent(Rows rows, long time, EventOperands event, long valueIndexes, long logTime) {
+        int lastRow = rows.getRowCount() - 1;
+        return lastRow >= 0
+                && rows.getTime(lastRow) >= computeRowTime(time)
+                && dominates(rows.getCell(lastRow, VALUE_CELL), event.values[(int) valueIndexes]);
+    }
+
     @Override
     boolean tryMergeRow(Rows rows, long rowTime, boolean isSnapshot) {
         long value = operands[2 * VALUE_CELL];
@@ -35,9 +44,9 @@ public final class ExtremumSection extends Section {
     }
 
     @Override
-    void computeResult(Rows rows, int firstRow, int columnIndex, long[] results) {
-        results[resultIndexes[columnIndex]] = rows.getCell(firstRow, VALUE_CELL);
-        results[resultIndexes[columnIndex] + 1] = 1;
+    void computeResult(Rows rows, int firstRow, int cell, long[] results, int resultIndex) {
+        results[resultIndex] = rows.getCell(firstRow, VALUE_CELL);
+        results[resultIndex + 1] = 1;
     }
 
     @Override

@@ -37,9 +37,31 @@ public final class FirstLastSection extends Section {
         return countCells(column.kind());
     }
 
+    /** Handles an event that is not before the latest row, unless it begins a bucket of {@code first}. */
     @Override
-    long computeRowTime(long eventTime) {
-        return eventTime;
+    boolean tryAddEvent(Rows rows, long time, EventOperands event, long valueIndexes, long logTime) {
+        if (rows.getRowCount() == 0 || time < rows.getLatestTime()) {
+            return false;
+        }
+        if (!isLast) {
+            return window.getBucketStart(time) <= rows.getLatestTime();
+        }
+        if (!hasRoom(rows)) {
+            return false;
+        }
+        for (int cell = 1; valueIndexes != 0; cell++, valueIndexes >>>= EventOperands.INDEX_BITS) {
+            int index = (int) valueIndexes & EventOperands.INDEX_MASK;
+            long value = event.values[index];
+            if ((textCells & 1 << cell) != 0) {
+                if (!tryLoadText(cell, event.texts, EventOperands.getOffset(value), EventOperands.getLength(value))) {
+                    return false;
+                }
+            } else if (index != EventOperands.ZERO_INDEX) {
+                loadNumber(cell, value, time);
+            }
+        }
+        replaceRows(rows, 0, 1, time);
+        return true;
     }
 
     @Override
@@ -56,7 +78,6 @@ public final class FirstLastSection extends Section {
                 return true;
             }
         }
-        cells[Rows.TIME_CELL] = time;
         if (isSnapshot) {
             // The snapshots of the other columns replace their cells, if these are of another event.
             for (int cell = 1; cell < cellCount; cell++) {
@@ -64,37 +85,37 @@ public final class FirstLastSection extends Section {
             }
         }
         for (RecordColumn column : columns) {
-            if ((stagedCells & 1 << column.cell()) != 0 && !tryLoadCells(column, time)) {
+            if ((stagedCells & 1 << column.cell()) != 0 && !tryLoadStagedCells(column, time)) {
                 return false;
             }
         }
-        if (acceptsBackfill) {
-            cells[cellCount - 1] = isBackfilled ? 1 : 0;
-        }
-        rows.replaceRows(row, hasRow ? row + 1 : row, cells);
+        replaceRows(rows, row, hasRow ? row + 1 : row, time);
         return true;
     }
 
     @Override
-    void computeResult(Rows rows, int firstRow, int columnIndex, long[] results) {
-        RecordColumn column = columns[columnIndex];
-        results[resultIndexes[columnIndex] + 1] = 1;
-        if (column.kind() == ValueKind.TEXT) {
-            ByteWriter text = ((FirstLastTable) column.table()).getResultText();
-            text.clear();
-            writeText(rows, firstRow, column, text);
-        } else {
-            results[resultIndexes[columnIndex]] = getNumber(rows, firstRow, column);
+    void computeResult(Rows rows, int firstRow, int cell, long[] results, int resultIndex) {
+        results[resultIndex + 1] = 1;
+        if ((textCells & 1 << cell) == 0) {
+            results[resultIndex] = getNumber(rows, firstRow, cell);
+            return;
         }
+        int index = 0;
+        while (columns[index].cell() != cell) {
+            index++;
+        }
+        ByteWriter text = ((FirstLastTable) columns[index].table()).getResultText();
+        text.clear();
+        writeText(rows, firstRow, cell, text);
     }
 
     @Override
     void writeEntry(Rows rows, int row, RecordColumn column, ByteWriter snapshot) {
         snapshot.writeVarLong(rows.getTime(row) | (isBackfilled(rows, row) ? FirstLastTable.BACKFILLED_TIME_BIT : 0));
         if (column.kind() == ValueKind.TEXT) {
-            writeText(rows, row, column, snapshot);
+            writeText(rows, row, column.cell(), snapshot);
         } else {
-            snapshot.writeSignedVarLong(getNumber(rows, row, column));
+            snapshot.writeSignedVarLong(getNumber(rows, row, column.cell()));
         }
     }
 
@@ -116,28 +137,43 @@ public final class FirstLastSection extends Section {
         return acceptsBackfill && rows.getCell(row, cellCount - 1) != 0;
     }
 
-    private boolean tryLoadCells(RecordColumn column, long time) {
-        long low = operands[2 * column.cell()];
-        if (column.kind() != ValueKind.TEXT) {
-            cells[column.cell()] = low - (column.kind() == ValueKind.TIME ? time : 0);
-            return true;
+    private void replaceRows(Rows rows, int fromRow, int toRow, long time) {
+        cells[Rows.TIME_CELL] = time;
+        if (acceptsBackfill) {
+            cells[cellCount - 1] = isBackfilled ? 1 : 0;
         }
-        int length = (int) operands[2 * column.cell() + 1];
+        rows.replaceRows(fromRow, toRow, cells);
+    }
+
+    private boolean tryLoadStagedCells(RecordColumn column, long time) {
+        long low = operands[2 * column.cell()];
+        if (column.kind() == ValueKind.TEXT) {
+            return tryLoadText(column.cell(), textArray, (int) low, (int) operands[2 * column.cell() + 1]);
+        }
+        loadNumber(column.cell(), low, time);
+        return true;
+    }
+
+    private void loadNumber(int cell, long number, long time) {
+        cells[cell] = number - ((timeCells & 1 << cell) == 0 ? 0 : time);
+    }
+
+    private boolean tryLoadText(int cell, byte[] array, int offset, int length) {
         for (int word = 0; word < TEXT_CELL_COUNT; word++) {
             int start = word * Long.BYTES;
-            cells[column.cell() + word] = Words.readWord(textArray, (int) low + start, length - start);
+            cells[cell + word] = Words.readWord(array, offset + start, length - start);
         }
         return length <= TEXT_CELL_COUNT * Long.BYTES;
     }
 
-    private static long getNumber(Rows rows, int row, RecordColumn column) {
-        return rows.getCell(row, column.cell()) + (column.kind() == ValueKind.TIME ? rows.getTime(row) : 0);
+    private long getNumber(Rows rows, int row, int cell) {
+        return rows.getCell(row, cell) + ((timeCells & 1 << cell) == 0 ? 0 : rows.getTime(row));
     }
 
-    private void writeText(Rows rows, int row, RecordColumn column, ByteWriter writer) {
+    private void writeText(Rows rows, int row, int cell, ByteWriter writer) {
         int start = writer.getSize();
         for (int word = 0; word < TEXT_CELL_COUNT; word++) {
-            writer.writeLong(rows.getCell(row, column.cell() + word));
+            writer.writeLong(rows.getCell(row, cell + word));
         }
         PackedText.skip(textReader.wrap(writer.getArray(), start, TEXT_CELL_COUNT * Long.BYTES));
         writer.truncate(textReader.getOffset());

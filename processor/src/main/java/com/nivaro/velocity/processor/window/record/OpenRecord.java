@@ -17,6 +17,10 @@ final class OpenRecord implements AutoCloseable {
 
     private final RecordTable table;
     private @Nullable MemorySegment buffer;
+    /** The {@link WindowKey#getSerial} of the key whose stored record is open, or 0. It spares the next lookup of that key. */
+    private long keySerial;
+
+    private @Nullable WindowKey openKey;
     private int hash;
     private int id;
     private long address;
@@ -35,12 +39,20 @@ final class OpenRecord implements AutoCloseable {
     }
 
     /** Opens the record of a key, or returns false if it has none. */
+    @SuppressWarnings("ReferenceEquality")
     boolean tryOpenKey(WindowKey key) {
-        int foundId = table.index.findKey(key.getHash(), key);
-        if (foundId != NO_ID) {
-            openId(key.getHash(), foundId);
+        if (key.getSerial() == keySerial && key == openKey) {
+            return true;
         }
-        return foundId != NO_ID;
+        int foundId = table.index.findKey(key.getHash(), key);
+        if (foundId == NO_ID) {
+            keySerial = 0;
+            return false;
+        }
+        openId(key.getHash(), foundId);
+        openKey = key;
+        keySerial = key.getSerial();
+        return true;
     }
 
     /** Opens the record of a key, which is empty if it had none. {@link #storeChanges} must follow. */
@@ -57,6 +69,7 @@ final class OpenRecord implements AutoCloseable {
     }
 
     void openId(int keyHash, int recordId) {
+        keySerial = 0;
         hash = keyHash;
         id = recordId;
         address = table.getAddress(recordId);
@@ -126,6 +139,7 @@ final class OpenRecord implements AutoCloseable {
             return;
         }
         capacity = 0;
+        keySerial = 0;
         if (length == contentOffset) {
             table.releaseKey(address);
             replaceBlock(NO_ID);

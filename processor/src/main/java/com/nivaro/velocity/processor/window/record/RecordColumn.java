@@ -1,6 +1,7 @@
 package com.nivaro.velocity.processor.window.record;
 
 import com.nivaro.velocity.processor.window.AggregateTable;
+import com.nivaro.velocity.processor.window.TimeWindow;
 
 /**
  * One function over one window. A key's entries are in cells of its section, or in its table once that is spilled.
@@ -21,6 +22,13 @@ public record RecordColumn(Section section, AggregateTable table, ValueKind kind
     /** Returns the latest row time that the window excludes at {@code asOf}. */
     long computeReadCutoff(long asOf) {
         return section.toRowTime(table.getWindow().getCutoff(table.getClock().getTime(asOf)));
+    }
+
+    /** Returns the {@code asOf} from which {@link #computeReadCutoff} is a constant below it, or {@link Long#MAX_VALUE}. */
+    long getLinearReadTime() {
+        return table.getWindow() instanceof TimeWindow.Sliding sliding && sliding.resolutionMillis() == 1
+                ? table.getClock().getCompletionTime()
+                : Long.MAX_VALUE;
     }
 
     /** Returns the row time up to which the column's entries may be freed. */

@@ -73,7 +73,7 @@ public final class RecordStore implements KeyRecords {
         requestSweep();
     }
 
-    /** Adds the operands that the columns have staged for an event at {@code time}. */
+    /** Adds the operands that the columns have staged for an event at {@code time}. A new event takes a {@link RecordUpdate}. */
     public void addStagedValues(WindowKey key, long time, long logTime) {
         followClocks();
         int offset = 0;
@@ -100,12 +100,12 @@ public final class RecordStore implements KeyRecords {
         }
         for (int offset = record.getContentOffset(); offset < record.getLength(); offset = rows.getEndOffset()) {
             Section section = openSection(offset);
-            if (!rows.isSpilled()) {
+            if (rows.isSpilled()) {
+                for (int index = 0; index < section.columns.length; index++) {
+                    section.columns[index].table().loadResult(key, asOf, results, section.getResultIndex(index));
+                }
+            } else if (!section.isDropped()) {
                 section.loadResults(rows, asOf, results);
-                continue;
-            }
-            for (int index = 0; index < section.columns.length; index++) {
-                section.columns[index].table().loadResult(key, asOf, results, section.resultIndexes[index]);
             }
         }
     }
@@ -115,16 +115,15 @@ public final class RecordStore implements KeyRecords {
         followClocks();
         Section section = column.section();
         int index = section.findIndex(column);
-        results[section.resultIndexes[index]] = 0;
-        results[section.resultIndexes[index] + 1] = 0;
+        results[section.getResultIndex(index)] = 0;
+        results[section.getResultIndex(index) + 1] = 0;
         if (!tryOpenSection(section, key)) {
             return;
         }
-        int row = rows.findRowAfter(section.getReadCutoffs(asOf)[index]);
-        if (row < rows.getRowCount()) {
-            section.computeResult(rows, row, index, results);
-        } else if (rows.isSpilled()) {
-            column.table().loadResult(key, asOf, results, section.resultIndexes[index]);
+        if (rows.isSpilled()) {
+            column.table().loadResult(key, asOf, results, section.getResultIndex(index));
+        } else {
+            section.loadResult(rows, index, asOf, results);
         }
     }
 
@@ -251,13 +250,17 @@ public final class RecordStore implements KeyRecords {
      * dropped sections before it, so that those never fill a record.
      */
     int openSectionForChange(Section section, int offset) {
-        while (offset < record.getLength() && Rows.getSectionId(record.getAddress() + offset) <= section.id) {
-            if (Rows.getSectionId(record.getAddress() + offset) == section.id) {
+        while (offset < record.getLength()) {
+            int id = Rows.getSectionId(record.getAddress() + offset);
+            if (id > section.id) {
+                break;
+            }
+            if (id == section.id) {
                 rows.openSection(section, offset);
                 return rows.getLength();
             }
             Section stored = openSection(offset);
-            if (stored.columns.length == 0) {
+            if (stored.isDropped()) {
                 stored.storedBytes -= rows.getLength();
                 rows.removeSection();
             }
@@ -288,7 +291,7 @@ public final class RecordStore implements KeyRecords {
         for (int offset = record.getContentOffset(); offset < record.getLength(); offset = rows.getEndOffset()) {
             Section section = openSection(offset);
             int previousLength = rows.getLength();
-            if (section.columns.length == 0) {
+            if (section.isDropped()) {
                 rows.removeSection();
             } else {
                 section.expireRows(rows, logTime);
@@ -318,9 +321,8 @@ public final class RecordStore implements KeyRecords {
     }
 
     private void followColumns() {
-        liveSections = Arrays.stream(sections)
-                .filter(section -> section.columns.length > 0)
-                .toArray(Section[]::new);
+        liveSections =
+                Arrays.stream(sections).filter(section -> !section.isDropped()).toArray(Section[]::new);
         tables = Arrays.stream(liveSections)
                 .flatMap(section -> Arrays.stream(section.columns))
                 .map(RecordColumn::table)

@@ -127,7 +127,8 @@ final class Rows {
     }
 
     long getTime(int row) {
-        return baseTime + getCell(row, TIME_CELL);
+        int width = getByte(widths, TIME_CELL);
+        return baseTime + readValue(firstRow + (long) row * rowBytes + width, width);
     }
 
     /** Requires a section that the record has. */
@@ -146,11 +147,19 @@ final class Rows {
 
     /** Like {@link #findRowAfter}, for rows with different times. It needs few steps if most buckets have a row. */
     int findUniqueRowAfter(long time) {
-        if (rowCount == 0 || getTime(0) > time) {
+        int lastRow = rowCount - 1;
+        if (lastRow < 0) {
             return 0;
         }
-        int firstRowIndex = Math.clamp(rowCount - 1 - (getTime(rowCount - 1) - time), 0, rowCount - 1);
-        return findRowAfter(time, firstRowIndex, (int) Math.min(rowCount, time - getTime(0) + 1));
+        long firstDistance = time - getTime(0);
+        if (firstDistance < 0) {
+            return 0;
+        }
+        long lastDistance = getTime(lastRow) - time;
+        return lastDistance <= 0
+                ? rowCount
+                : findRowAfter(
+                        time, (int) Math.max(0, lastRow - lastDistance), (int) Math.min(lastRow, firstDistance + 1));
     }
 
     /** Returns the last row before {@code endRow} that has {@code value} in a cell, or -1. */
@@ -163,20 +172,78 @@ final class Rows {
         return row;
     }
 
-    /** {@code cell} is not the time, and the sum fits 64 bits. */
-    void addToCell(int row, int cell, long difference) {
-        long value = getCell(row, cell) + difference;
-        if (computeWidth(value) > getByte(widths, cell)) {
-            widenCells(includeValue(widths, cell, value));
+    /**
+     * Adds a value to each cell of a row but its time. Each sum fits 64 bits.
+     *
+     * @param valueIndexes see {@link EventOperands#INDEX_BITS}
+     */
+    void addToRow(int row, long[] values, long valueIndexes) {
+        long address = firstRow + (long) row * rowBytes - Long.BYTES;
+        long remainingWidths = widths;
+        long remainingEnds = cellEnds;
+        for (int cell = 1; valueIndexes != 0; cell++, valueIndexes >>>= EventOperands.INDEX_BITS) {
+            remainingWidths >>>= Byte.SIZE;
+            remainingEnds >>>= Byte.SIZE;
+            long difference = values[(int) valueIndexes & EventOperands.INDEX_MASK];
+            if (difference == 0) {
+                continue;
+            }
+            int shift = -Byte.SIZE * ((int) remainingWidths & 0xFF);
+            long wordAddress = address + (remainingEnds & 0xFF);
+            long word = getLong(wordAddress);
+            long sum = (word >> shift) + difference;
+            if (shift != 0 && sum << shift >> shift == sum) {
+                putLong(wordAddress, word + (difference << shift));
+            } else {
+                widenAndSetCell(row, cell, getCell(row, cell) + difference);
+                address = firstRow + (long) row * rowBytes - Long.BYTES;
+                remainingWidths = widths >>> (Byte.SIZE * cell);
+                remainingEnds = cellEnds >>> (Byte.SIZE * cell);
+            }
         }
-        writeValue(getCellEnd(row, cell), getByte(widths, cell), value);
+    }
+
+    /** Appends a copy of the last row with a later time, or returns false if there is none or the time needs a wider cell. */
+    boolean tryRepeatLastRow(long time) {
+        int timeWidth = getByte(widths, TIME_CELL);
+        if (rowCount == 0 || computeWidth(time - baseTime) > timeWidth) {
+            return false;
+        }
+        resizeRange(offset + length, rowBytes);
+        long target = firstRow + (long) rowCount * rowBytes;
+        if (rowBytes <= Long.BYTES) {
+            writeValue(target + rowBytes, rowBytes, readValue(target, rowBytes));
+        } else {
+            RawMemory.copyBytes(target - rowBytes, target, rowBytes);
+        }
+        writeValue(target + timeWidth, timeWidth, time - baseTime);
+        putInt(firstRow - headerBytes, ++rowCount << Character.SIZE | sectionId);
+        return true;
+    }
+
+    /** Returns a cell of {@code row} less that of {@code earlierRow}, which is -1 to subtract nothing. */
+    long subtractCells(int row, int earlierRow, int cell) {
+        int width = getByte(widths, cell);
+        if (width == 0) {
+            return 0;
+        }
+        long firstWord = firstRow + getByte(cellEnds, cell) - Long.BYTES;
+        long value = getLong(firstWord + (long) row * rowBytes) >> (-Byte.SIZE * width);
+        return earlierRow < 0
+                ? value
+                : value - (getLong(firstWord + (long) earlierRow * rowBytes) >> (-Byte.SIZE * width));
     }
 
     /** Replaces the rows from {@code fromRow} up to {@code toRow}, which may be none, with one row. */
     void replaceRows(int fromRow, int toRow, long[] cells) {
         if (toRow - fromRow == rowCount) {
             baseTime = cells[TIME_CELL];
-            resizeSection(1, includeRow(widths & ~0xFFL, cells));
+            long nextWidths = includeRow(widths & ~0xFFL, cells);
+            if (rowCount == 1 && nextWidths == widths) {
+                writeValue(firstRow - getWidthBytes(), baseBytes, baseTime);
+            } else {
+                resizeSection(1, nextWidths);
+            }
         } else {
             widenCells(includeRow(widths, cells));
             int addedCount = 1 - (toRow - fromRow);
@@ -203,9 +270,12 @@ final class Rows {
      * @param isCumulative whether a cell includes those of the earlier rows
      */
     void expireRows(long cutoffTime, boolean isCumulative) {
-        if (length == 0 || (rowCount == 0 ? baseTime : getTime(rowCount / EXPIRED_ROW_DIVISOR)) > cutoffTime) {
-            return;
+        if (length != 0 && (rowCount == 0 ? baseTime : getTime(rowCount / EXPIRED_ROW_DIVISOR)) <= cutoffTime) {
+            removeRowsThrough(cutoffTime, isCumulative);
         }
+    }
+
+    private void removeRowsThrough(long cutoffTime, boolean isCumulative) {
         int fromRow = findRowAfter(cutoffTime);
         if (fromRow == rowCount) {
             removeSection();
@@ -264,13 +334,18 @@ final class Rows {
     /** The time of {@code fromRow} does not exceed {@code time}, and the result does not exceed {@code toRow}. */
     private int findRowAfter(long time, int fromRow, int toRow) {
         int width = getByte(widths, TIME_CELL);
-        long limit = time - baseTime;
+        long limit = time - baseTime + 1;
+        long firstWord = firstRow + width - Long.BYTES;
         int row = fromRow;
+        // Rows of one time, whose width may be 0, all have the time of fromRow.
+        if (width == 0) {
+            return toRow;
+        }
         for (int remaining = toRow - fromRow; remaining > 1; ) {
             int half = remaining >>> 1;
-            long rowTime = readValue(firstRow + (long) (row + half) * rowBytes + width, width);
+            long rowTime = getLong(firstWord + (long) (row + half) * rowBytes) >> (-Byte.SIZE * width);
             // Without a branch, because the direction is unpredictable.
-            row += half & (int) ((rowTime - limit - 1) >> 63);
+            row += half & (int) ((rowTime - limit) >> 63);
             remaining -= half;
         }
         return row + 1;
@@ -311,6 +386,11 @@ final class Rows {
         for (int cell = 1; cell < cellCount; cell++) {
             writeValue(getCellEnd(row, cell), getByte(widths, cell), cells[firstIndex + cell]);
         }
+    }
+
+    private void widenAndSetCell(int row, int cell, long value) {
+        widenCells(includeValue(widths, cell, value));
+        writeValue(getCellEnd(row, cell), getByte(widths, cell), value);
     }
 
     private void widenCells(long cellWidths) {

@@ -45,32 +45,33 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
     /** Those that have not been dropped. */
     RecordColumn[] columns = {};
 
-    /** By column: its cell, and the index of its two longs in an array of results. */
-    int[] columnCells = {};
+    /** One bit per cell at which a column of that {@link RecordColumn.ValueKind} starts. */
+    int textCells;
 
-    int[] resultIndexes = {};
+    int timeCells;
 
     /** The size of this section in all records. */
     long storedBytes;
 
     private final long unitMillis;
     private final int maxRowCount;
-    private final Span stagedBucket = new Span();
-    private final Span readTimes = new Span();
-    private final Span retentionTimes = new Span();
-    private long stagedRowTime;
-    private long[] readCutoffs = {};
+    private boolean isDropped;
+
+    /** Two longs per column: its cutoff, and {@code | index of its two longs in an array of results: 32 | cell: 32 |}. */
+    private long[] reads = {};
+
+    /** The earliest {@code asOf} from which the cutoffs advance by 1 per millisecond, if they all do. */
+    private long linearReadTime = Long.MAX_VALUE;
+
+    // Computed values, each with the range of times for which it is valid.
+    private long readStart;
+    private long readEnd;
+    private long bucketRowTime;
+    private long bucketStart;
+    private long bucketEnd;
     private long retentionCutoff;
-
-    /** The times for which a computed value is valid. */
-    private static final class Span {
-        long start;
-        long end;
-
-        boolean contains(long time) {
-            return time >= start && time < end;
-        }
-    }
+    private long retentionStart;
+    private long retentionEnd;
 
     /** The time of a row is in multiples of {@code unitMillis}. A section is spilled at {@code maxRowCount} rows. */
     Section(int id, TimeWindow window, long unitMillis, int valueCellCount, int maxRowCount) {
@@ -107,7 +108,7 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
 
     /** Must be called for each column after the last has been added or dropped. */
     public final void setResultIndex(RecordColumn column, int resultIndex) {
-        resultIndexes[findIndex(column)] = resultIndex;
+        reads[2 * findIndex(column) + 1] = (long) resultIndex << Integer.SIZE | column.cell();
     }
 
     /** Stages an operand of {@link AggregateTable#addNumber} for the columns of a cell. The caller records its time in their clocks. */
@@ -142,8 +143,53 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
 
     /** Must follow a change of a column's clock or lateness. */
     final void discardCutoffs() {
-        readTimes.end = readTimes.start;
-        retentionTimes.end = retentionTimes.start;
+        readEnd = readStart;
+        retentionEnd = retentionStart;
+        linearReadTime = Long.MAX_VALUE;
+    }
+
+    /** Returns whether all columns have been dropped. */
+    final boolean isDropped() {
+        return isDropped;
+    }
+
+    final int getResultIndex(int columnIndex) {
+        return (int) (reads[2 * columnIndex + 1] >>> Integer.SIZE);
+    }
+
+    /** Stages the operands of a new event. See {@link EventOperands#INDEX_BITS} for {@code valueIndexes}. */
+    final void stageEvent(EventOperands event, long valueIndexes) {
+        for (int cell = 1; valueIndexes != 0; cell++, valueIndexes >>>= EventOperands.INDEX_BITS) {
+            int index = (int) valueIndexes & EventOperands.INDEX_MASK;
+            long value = event.values[index];
+            if ((textCells & 1 << cell) != 0) {
+                stageText(cell, event.texts, EventOperands.getOffset(value), EventOperands.getLength(value));
+            } else if (index != EventOperands.ZERO_INDEX) {
+                stageNumber(cell, value, value >> 63);
+            }
+        }
+    }
+
+    /**
+     * Adds a new event without staging it, if that is simple. Otherwise it returns false, and has at most removed expired rows.
+     * See {@link EventOperands#INDEX_BITS} for {@code valueIndexes}.
+     */
+    abstract boolean tryAddEvent(Rows rows, long time, EventOperands event, long valueIndexes, long logTime);
+
+    /** Prepares for a new row at {@code rowTime}, or returns false if that has expired. */
+    final boolean tryExpireRowsBefore(Rows rows, long rowTime, long logTime) {
+        long cutoff = getRetentionCutoff(logTime);
+        if (rowTime > cutoff) {
+            rows.expireRows(cutoff, this instanceof TotalsSection);
+        }
+        return rowTime > cutoff;
+    }
+
+    /** Returns whether the rows can take one more, with cells of any width. */
+    final boolean hasRoom(Rows rows) {
+        return !rows.isSpilled()
+                && rows.getRowCount() < maxRowCount
+                && rows.computeMaxRecordLength() <= MAX_UNSPILLED_RECORD_BYTES;
     }
 
     final long toRowTime(long time) {
@@ -211,38 +257,46 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
         }
     }
 
-    /** Returns the latest row time that the window of each column excludes at {@code asOf}. */
-    final long[] getReadCutoffs(long asOf) {
-        if (!readTimes.contains(asOf)) {
+    /** Returns {@link #reads}, with the latest row time that the window of each column excludes at {@code asOf}. */
+    final long[] prepareReads(long asOf) {
+        if (asOf < readStart || asOf >= readEnd) {
             computeReadCutoffs(asOf);
         }
-        return readCutoffs;
+        return reads;
     }
 
     /** Writes the result of each column at its index, unless it is 0. The section has a row. */
     void loadResults(Rows rows, long asOf, long[] results) {
-        long[] cutoffs = getReadCutoffs(asOf);
-        for (int index = 0; index < cutoffs.length; index++) {
-            int row = rows.findRowAfter(cutoffs[index]);
+        long[] columnReads = prepareReads(asOf);
+        int row = 0;
+        for (int index = 0; index < columnReads.length; index += 2) {
+            if (index == 0 || columnReads[index] != columnReads[index - 2]) {
+                row = rows.findRowAfter(columnReads[index]);
+            }
             if (row < rows.getRowCount()) {
-                computeResult(rows, row, index, results);
+                long read = columnReads[index + 1];
+                computeResult(rows, row, (int) read, results, (int) (read >>> Integer.SIZE));
             }
         }
     }
 
+    /** Like {@link #loadResults}, for one column. The section may have no row. */
+    final void loadResult(Rows rows, int columnIndex, long asOf, long[] results) {
+        int row = rows.findRowAfter(prepareReads(asOf)[2 * columnIndex]);
+        if (row < rows.getRowCount()) {
+            computeResult(rows, row, (int) reads[2 * columnIndex + 1], results, getResultIndex(columnIndex));
+        }
+    }
+
     /** Returns the time of the row that takes an event. */
-    long computeRowTime(long eventTime) {
+    final long computeRowTime(long eventTime) {
         if (unitMillis == 1) {
             return eventTime;
         }
-        if (!stagedBucket.contains(eventTime)) {
-            stagedBucket.start = window.getBucketStart(eventTime);
-            stagedBucket.end = window instanceof TimeWindow.Sliding
-                    ? stagedBucket.start + unitMillis
-                    : window.getExpiryTime(eventTime);
-            stagedRowTime = toRowTime(stagedBucket.start);
+        if (eventTime < bucketStart || eventTime >= bucketEnd) {
+            selectBucket(eventTime);
         }
-        return stagedRowTime;
+        return bucketRowTime;
     }
 
     /** Returns the number of cells that have a column's values. */
@@ -267,8 +321,8 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
      */
     abstract boolean tryMergeRow(Rows rows, long rowTime, boolean isSnapshot);
 
-    /** Writes the result of a column as {@link AggregateTable#loadResult} does. {@code firstRow} is the first in its window. */
-    abstract void computeResult(Rows rows, int firstRow, int columnIndex, long[] results);
+    /** Writes the result of the column at {@code cell} as {@link AggregateTable#loadResult} does. {@code firstRow} is the first in its window. */
+    abstract void computeResult(Rows rows, int firstRow, int cell, long[] results, int resultIndex);
 
     abstract void writeEntry(Rows rows, int row, RecordColumn column, ByteWriter snapshot);
 
@@ -277,48 +331,67 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
 
     private void setColumns(Stream<RecordColumn> liveColumns) {
         columns = liveColumns.toArray(RecordColumn[]::new);
-        columnCells = Arrays.stream(columns).mapToInt(RecordColumn::cell).toArray();
-        resultIndexes = new int[columns.length];
-        readCutoffs = new long[columns.length];
+        isDropped = columns.length == 0;
+        reads = new long[2 * columns.length];
+        textCells = 0;
+        timeCells = 0;
+        for (RecordColumn column : columns) {
+            textCells |= column.kind() == RecordColumn.ValueKind.TEXT ? 1 << column.cell() : 0;
+            timeCells |= column.kind() == RecordColumn.ValueKind.TIME ? 1 << column.cell() : 0;
+        }
         discardCutoffs();
     }
 
+    private void selectBucket(long eventTime) {
+        bucketStart = window.getBucketStart(eventTime);
+        bucketEnd = window instanceof TimeWindow.Sliding ? bucketStart + unitMillis : window.getExpiryTime(eventTime);
+        bucketRowTime = toRowTime(bucketStart);
+    }
+
+    /** Exact windows get here once per entry, and then leave the columns alone, which are seldom in the cache. */
     private void computeReadCutoffs(long asOf) {
-        readTimes.start = asOf;
-        readTimes.end = Long.MAX_VALUE;
+        if (asOf >= linearReadTime && readStart >= linearReadTime) {
+            for (int index = 0; index < reads.length; index += 2) {
+                reads[index] += asOf - readStart;
+            }
+            readStart = asOf;
+            readEnd = asOf + 1;
+            return;
+        }
+        readStart = asOf;
+        readEnd = Long.MAX_VALUE;
+        linearReadTime = 0;
         for (int index = 0; index < columns.length; index++) {
-            readCutoffs[index] = columns[index].computeReadCutoff(asOf);
-            readTimes.end = Math.min(readTimes.end, columns[index].computeNextReadTime(asOf));
+            reads[2 * index] = columns[index].computeReadCutoff(asOf);
+            readEnd = Math.min(readEnd, columns[index].computeNextReadTime(asOf));
+            linearReadTime = Math.max(linearReadTime, columns[index].getLinearReadTime());
         }
     }
 
     /** A cutoff that is up to a second old only delays the freeing of entries. */
     private long getRetentionCutoff(long logTime) {
-        if (!retentionTimes.contains(logTime)) {
-            retentionTimes.start = logTime;
-            retentionTimes.end = logTime + Math.clamp(window.getTypicalLengthMillis() / 64, 1, 1000);
-            retentionCutoff = Long.MAX_VALUE;
-            for (RecordColumn column : columns) {
-                retentionCutoff = Math.min(retentionCutoff, column.computeRetentionCutoff(logTime));
-            }
+        if (logTime < retentionStart || logTime >= retentionEnd) {
+            computeRetentionCutoff(logTime);
         }
         return retentionCutoff;
+    }
+
+    private void computeRetentionCutoff(long logTime) {
+        retentionStart = logTime;
+        retentionEnd = logTime + Math.clamp(window.getTypicalLengthMillis() / 64, 1, 1000);
+        retentionCutoff = Long.MAX_VALUE;
+        for (RecordColumn column : columns) {
+            retentionCutoff = Math.min(retentionCutoff, column.computeRetentionCutoff(logTime));
+        }
     }
 
     /** Returns false if the caller must add the staged operands to the tables. */
     private boolean addOrSpill(
             Rows rows, WindowKey key, long time, long logTime, boolean isSnapshot, ByteWriter buffer) {
         long rowTime = computeRowTime(time);
-        if (rows.getLength() == 0 || rowTime != rows.getLatestTime()) {
-            if (rowTime <= getRetentionCutoff(logTime)) {
-                return true;
-            }
-            expireRows(rows, logTime);
-        }
-        if (!rows.isSpilled()
-                && rows.getRowCount() < maxRowCount
-                && rows.computeMaxRecordLength() <= MAX_UNSPILLED_RECORD_BYTES
-                && tryMergeRow(rows, rowTime, isSnapshot)) {
+        boolean isNewTime = rows.getLength() == 0 || rowTime != rows.getLatestTime();
+        if ((isNewTime && !tryExpireRowsBefore(rows, rowTime, logTime))
+                || (hasRoom(rows) && tryMergeRow(rows, rowTime, isSnapshot))) {
             return true;
         }
         spillRows(rows, key, rowTime, logTime, buffer);

@@ -4,6 +4,7 @@ import com.nivaro.velocity.processor.window.SumTable;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.Arrays;
 
 /**
  * The counts and sums of {@link SumTable}s, with a row per bucket. A cell is the total of its own and all earlier rows, so
@@ -15,11 +16,20 @@ public final class TotalsSection extends Section {
     /** Operands and cells of at most 7 bytes cannot overflow. Larger ones spill the section. */
     private static final int MAX_OPERAND_BITS = 55;
 
+    /** By cell. */
     private final long[] differences;
+
+    /** The value indexes that select {@link #differences}. */
+    private final long differenceIndexes;
 
     public TotalsSection(int id, TimeWindow window, int valueCellCount) {
         super(id, window, getBucketUnitMillis(window), valueCellCount, MAX_ROW_COUNT);
         differences = new long[cellCount];
+        long indexes = 0;
+        for (int cell = valueCellCount; cell > 0; cell--) {
+            indexes = indexes << EventOperands.INDEX_BITS | cell;
+        }
+        differenceIndexes = indexes;
     }
 
     @Override
@@ -28,58 +38,65 @@ public final class TotalsSection extends Section {
     }
 
     @Override
+    boolean tryAddEvent(Rows rows, long time, EventOperands event, long valueIndexes, long logTime) {
+        if (event.magnitudeBits >>> MAX_OPERAND_BITS != 0 || rows.hasFullCell() || !hasRoom(rows)) {
+            return false;
+        }
+        long rowTime = computeRowTime(time);
+        if (rows.getRowCount() > 0 && rowTime == rows.getLatestTime()) {
+            rows.addToRow(rows.getRowCount() - 1, event.values, valueIndexes);
+        } else if (!areAllZero(event.values, valueIndexes) && tryExpireRowsBefore(rows, rowTime, logTime)) {
+            if (rows.hasFullCell()) {
+                return false;
+            }
+            addValues(rows, rowTime, event.values, valueIndexes);
+        }
+        return true;
+    }
+
+    @Override
     boolean tryMergeRow(Rows rows, long rowTime, boolean isSnapshot) {
-        int rowCount = rows.getRowCount();
-        int nextRow = rowCount == 0 || rowTime >= rows.getLatestTime() ? rowCount : rows.findRowAfter(rowTime);
-        boolean hasRow = nextRow > 0 && rows.getTime(nextRow - 1) == rowTime;
-        int changedCells = 0;
+        int row = isSnapshot ? rows.findUniqueRowAfter(rowTime) - 1 : -1;
+        boolean replacesEntry = row >= 0 && rows.getTime(row) == rowTime;
+        Arrays.fill(differences, 0);
         for (int remaining = stagedCells; remaining != 0; remaining &= remaining - 1) {
             int cell = Integer.numberOfTrailingZeros(remaining);
             long low = operands[2 * cell];
             if (low >> MAX_OPERAND_BITS != low >> 63 || low >> 63 != operands[2 * cell + 1]) {
                 return false;
             }
-            differences[cell] = isSnapshot && hasRow ? low - sumRows(rows, nextRow - 1, nextRow - 1, cell) : low;
-            changedCells |= differences[cell] == 0 ? 0 : 1 << cell;
+            differences[cell] = replacesEntry ? low - sumRows(rows, row, row, cell) : low;
         }
-        if (changedCells == 0 || rows.hasFullCell()) {
-            return changedCells == 0;
+        if (areAllZero(differences, differenceIndexes)) {
+            return true;
         }
-        if (!hasRow) {
-            cells[Rows.TIME_CELL] = rowTime;
-            for (int cell = 1; cell < cellCount; cell++) {
-                cells[cell] = (nextRow == 0 ? 0 : rows.getCell(nextRow - 1, cell))
-                        + (differences[cell] & -(changedCells >> cell & 1));
-            }
-            rows.replaceRows(nextRow, nextRow, cells);
+        if (rows.hasFullCell()) {
+            return false;
         }
-        for (int row = hasRow ? nextRow - 1 : nextRow + 1; row < rows.getRowCount(); row++) {
-            for (int remaining = changedCells; remaining != 0; remaining &= remaining - 1) {
-                int cell = Integer.numberOfTrailingZeros(remaining);
-                rows.addToCell(row, cell, differences[cell]);
-            }
-        }
+        addValues(rows, rowTime, differences, differenceIndexes);
         return true;
     }
 
     /** Columns of one window are adjacent, and share the search for its first row. */
     @Override
     void loadResults(Rows rows, long asOf, long[] results) {
-        long[] cutoffs = getReadCutoffs(asOf);
-        int row = 0;
-        for (int index = 0; index < cutoffs.length; index++) {
-            if (index == 0 || cutoffs[index] != cutoffs[index - 1]) {
-                row = rows.findUniqueRowAfter(cutoffs[index]);
+        long[] reads = prepareReads(asOf);
+        int lastRow = rows.getRowCount() - 1;
+        long cutoff = Long.MIN_VALUE;
+        int excludedRow = -1;
+        for (int index = 0; index < reads.length; index += 2) {
+            if (reads[index] != cutoff) {
+                cutoff = reads[index];
+                excludedRow = rows.findUniqueRowAfter(cutoff) - 1;
             }
-            computeResult(rows, row, index, results);
+            long read = reads[index + 1];
+            storeSum(rows.subtractCells(lastRow, excludedRow, (int) read), results, (int) (read >>> Integer.SIZE));
         }
     }
 
     @Override
-    void computeResult(Rows rows, int firstRow, int columnIndex, long[] results) {
-        long sum = sumRows(rows, firstRow, rows.getRowCount() - 1, columnCells[columnIndex]);
-        results[resultIndexes[columnIndex]] = sum;
-        results[resultIndexes[columnIndex] + 1] = sum >> 63;
+    void computeResult(Rows rows, int firstRow, int cell, long[] results, int resultIndex) {
+        storeSum(sumRows(rows, firstRow, rows.getRowCount() - 1, cell), results, resultIndex);
     }
 
     @Override
@@ -100,7 +117,41 @@ public final class TotalsSection extends Section {
         return time;
     }
 
+    /** Adds to the row of {@code rowTime}, which it creates if necessary, and to all later rows. */
+    private void addValues(Rows rows, long rowTime, long[] values, long valueIndexes) {
+        int rowCount = rows.getRowCount();
+        int row = rowCount == 0 || rowTime > rows.getLatestTime() ? rowCount : rows.findUniqueRowAfter(rowTime - 1);
+        boolean hasRow = row < rowCount ? rows.getTime(row) == rowTime : rows.tryRepeatLastRow(rowTime);
+        if (!hasRow) {
+            insertRow(rows, row++, rowTime, values, valueIndexes);
+        }
+        for (; row < rows.getRowCount(); row++) {
+            rows.addToRow(row, values, valueIndexes);
+        }
+    }
+
+    private void insertRow(Rows rows, int row, long rowTime, long[] values, long valueIndexes) {
+        cells[Rows.TIME_CELL] = rowTime;
+        for (int cell = 1; cell < cellCount; cell++, valueIndexes >>>= EventOperands.INDEX_BITS) {
+            cells[cell] = (row == 0 ? 0 : rows.getCell(row - 1, cell))
+                    + values[(int) valueIndexes & EventOperands.INDEX_MASK];
+        }
+        rows.replaceRows(row, row, cells);
+    }
+
+    private static boolean areAllZero(long[] values, long valueIndexes) {
+        while (valueIndexes != 0 && values[(int) valueIndexes & EventOperands.INDEX_MASK] == 0) {
+            valueIndexes >>>= EventOperands.INDEX_BITS;
+        }
+        return valueIndexes == 0;
+    }
+
+    private static void storeSum(long sum, long[] results, int resultIndex) {
+        results[resultIndex] = sum;
+        results[resultIndex + 1] = sum >> 63;
+    }
+
     private static long sumRows(Rows rows, int firstRow, int lastRow, int cell) {
-        return rows.getCell(lastRow, cell) - (firstRow == 0 ? 0 : rows.getCell(firstRow - 1, cell));
+        return rows.subtractCells(lastRow, firstRow - 1, cell);
     }
 }
