@@ -11,7 +11,7 @@ import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 
 /**
- * Reads the packets that leave one zone from its TUN device, and writes each to its destination's device after the
+ * Reads the packets that leave one zone from its TUN devices, and writes each to its destination's device after the
  * delay. Confined to one thread; allocates nothing per packet. Measurements: journal/design/zone-lab.md.
  */
 final class DelayLine {
@@ -29,23 +29,44 @@ final class DelayLine {
     private static final int LOADED_PACKET_COUNT = 8;
     private static final long LOADED_SLEEP_NANOS = 60_000;
 
-    private final int sourceDescriptor;
+    /** While one device has packets, an empty one is read at most this often. */
+    private static final long EMPTY_READ_INTERVAL_NANOS = 20_000;
+
+    private static final int POLL_DESCRIPTOR_BYTES = 8;
+
+    private final Device nodeDevice;
+    private final Device clientDevice;
     private final int[] descriptorsByZoneNumber;
     private final long delayNanos;
     private final ReplicationDelay replicationDelay;
-    private final PacketQueue regularQueue = new PacketQueue(QUEUE_BYTES);
     // Packets with an extra delay are queued apart, so that they do not block those behind them.
     private final PacketQueue extraDelayQueue = new PacketQueue(QUEUE_BYTES * 2);
-    private final MemorySegment pollDescriptor = Arena.ofAuto().allocate(JAVA_INT, 2);
+    private final MemorySegment pollDescriptors = Arena.ofAuto().allocate(2L * POLL_DESCRIPTOR_BYTES, Long.BYTES);
     private final MemorySegment pollTimeout = Arena.ofAuto().allocate(JAVA_LONG, 2);
 
-    DelayLine(int zoneNumber, int[] descriptorsByZoneNumber, Duration delay, ReplicationDelay replicationDelay) {
-        this.sourceDescriptor = descriptorsByZoneNumber[zoneNumber];
+    /** A TUN device, and the packets that have been read from it. */
+    private static final class Device {
+        final int descriptor;
+        final PacketQueue queue = new PacketQueue(QUEUE_BYTES);
+        long nextReadNanos = System.nanoTime();
+
+        Device(int descriptor) {
+            this.descriptor = descriptor;
+        }
+    }
+
+    /** {@code clientDescriptor} has the packets from or to a client, and the zone's other descriptor those between nodes. */
+    DelayLine(
+            int zoneNumber,
+            int[] descriptorsByZoneNumber,
+            int clientDescriptor,
+            Duration delay,
+            ReplicationDelay replicationDelay) {
+        nodeDevice = new Device(descriptorsByZoneNumber[zoneNumber]);
+        clientDevice = new Device(clientDescriptor);
         this.descriptorsByZoneNumber = descriptorsByZoneNumber;
         this.delayNanos = delay.toNanos();
         this.replicationDelay = replicationDelay;
-        pollDescriptor.set(JAVA_INT, 0, sourceDescriptor);
-        pollDescriptor.set(JAVA_SHORT, Integer.BYTES, POLLIN);
     }
 
     /** Runs until the process exits. */
@@ -57,26 +78,45 @@ final class DelayLine {
         }
     }
 
-    // Reads and writes alternate, so that a burst of either does not add to the delay of the other.
+    // Reads and writes alternate, and so do the devices, so that a burst of one does not add to the delay of the others.
     private void forwardOnce() {
         long nowNanos = System.nanoTime();
-        boolean isBusy = sendDuePacket(regularQueue, nowNanos);
-        isBusy |= sendDuePacket(extraDelayQueue, nowNanos);
-        int offset = regularQueue.reserveTail();
-        isBusy |= offset >= 0 && receivePacket(offset);
+        boolean isBusy = sendDuePacket(extraDelayQueue, nowNanos);
+        isBusy |= serveDevice(nodeDevice, nowNanos);
+        isBusy |= serveDevice(clientDevice, nowNanos);
         if (!isBusy) {
-            waitForWork(nowNanos, offset >= 0);
+            waitForWork(nowNanos);
         }
     }
 
-    private void waitForWork(long nowNanos, boolean canReceive) {
-        long waitNanos =
-                Math.min(regularQueue.getRemainingNanos(nowNanos), extraDelayQueue.getRemainingNanos(nowNanos));
+    private boolean serveDevice(Device device, long nowNanos) {
+        boolean hasSent = sendDuePacket(device.queue, nowNanos);
+        if (nowNanos - device.nextReadNanos < 0) {
+            return hasSent;
+        }
+        boolean hasReceived = receivePacket(device);
+        device.nextReadNanos = hasReceived ? nowNanos : nowNanos + EMPTY_READ_INTERVAL_NANOS;
+        return hasSent || hasReceived;
+    }
+
+    private void waitForWork(long nowNanos) {
+        long waitNanos = Math.min(
+                Math.min(nodeDevice.queue.getRemainingNanos(nowNanos), clientDevice.queue.getRemainingNanos(nowNanos)),
+                extraDelayQueue.getRemainingNanos(nowNanos));
         // Under load, a wake-up per packet costs more than forwarding it, so the thread sleeps for a fixed interval.
-        boolean isLoaded = regularQueue.getPacketCount() >= LOADED_PACKET_COUNT;
+        boolean isLoaded =
+                nodeDevice.queue.getPacketCount() + clientDevice.queue.getPacketCount() >= LOADED_PACKET_COUNT;
         pollTimeout.set(JAVA_LONG, Long.BYTES, isLoaded ? LOADED_SLEEP_NANOS : Math.min(waitNanos, MAX_WAIT_NANOS));
-        // While the queue is full, packets wait in the device's queue.
-        Libc.ppoll(pollDescriptor.address(), canReceive && !isLoaded ? 1 : 0, pollTimeout.address());
+        preparePoll(nodeDevice, 0, nowNanos);
+        preparePoll(clientDevice, POLL_DESCRIPTOR_BYTES, nowNanos);
+        Libc.ppoll(pollDescriptors.address(), isLoaded ? 0 : 2, pollTimeout.address());
+    }
+
+    private void preparePoll(Device device, int offset, long nowNanos) {
+        // A queue is full only while the thread is loaded, and then polls no device.
+        pollDescriptors.set(JAVA_INT, offset, device.descriptor);
+        pollDescriptors.set(JAVA_SHORT, (long) offset + Integer.BYTES, POLLIN);
+        device.nextReadNanos = nowNanos;
     }
 
     private static boolean sendDuePacket(PacketQueue queue, long nowNanos) {
@@ -90,9 +130,14 @@ final class DelayLine {
         return true;
     }
 
-    private boolean receivePacket(int offset) {
-        MemorySegment buffer = regularQueue.getBuffer();
-        int length = Libc.read(sourceDescriptor, buffer.address() + offset, PacketQueue.MAX_PACKET_BYTES);
+    private boolean receivePacket(Device device) {
+        int offset = device.queue.reserveTail();
+        if (offset < 0) {
+            // The packets wait in the kernel's queue of the device.
+            return false;
+        }
+        MemorySegment buffer = device.queue.getBuffer();
+        int length = Libc.read(device.descriptor, buffer.address() + offset, PacketQueue.MAX_PACKET_BYTES);
         if (length < IP_OFFSET + IPV4_HEADER_BYTES) {
             return false;
         }
@@ -104,7 +149,7 @@ final class DelayLine {
         boolean isBetweenNodes = buffer.get(JAVA_BYTE, offset + SOURCE_ROLE_OFFSET) == LabTopology.NODE_ROLE
                 && buffer.get(JAVA_BYTE, offset + DESTINATION_ROLE_OFFSET) == LabTopology.NODE_ROLE;
         long extraNanos = isBetweenNodes ? replicationDelay.getDelayNanos(zoneNumber) : 0;
-        PacketQueue queue = regularQueue;
+        PacketQueue queue = device.queue;
         if (extraNanos > 0) {
             queue = extraDelayQueue;
             int extraOffset = queue.reserveTail();

@@ -117,6 +117,24 @@ class ZoneLabTest {
     }
 
     @Test
+    void deliversPacketsBetweenNodesWhileThoseOfClientsFillTheirQueue() throws IOException {
+        ZoneLab lab = startLab(directory, LabOptions.createDefaults(Duration.ofSeconds(4), CpuSet.UNPINNED));
+        assumeTrue(lab.usesTun(), "netem has no thread that clients can overload");
+        DatagramSocket nodeA = openNodeSocket(lab, "a");
+        DatagramSocket nodeB = openNodeSocket(lab, "b");
+        DatagramSocket clientA = openClientSocket(lab, "a");
+        DatagramSocket clientB = openClientSocket(lab, "b");
+        DatagramPacket request = new DatagramPacket(new byte[4000], 4000, openNodeSocket(lab, "c").getLocalSocketAddress());
+        DatagramPacket response = new DatagramPacket(new byte[4000], 4000, clientB.getLocalSocketAddress());
+        // Either kind alone fills a queue of 16 MiB, and then the 10,000 packets of its device, which drops the others.
+        for (int index = 0; index < 15_000; index++) {
+            clientA.send(request);
+            nodeA.send(response);
+        }
+        assertDelivered(nodeA, nodeB);
+    }
+
+    @Test
     void stopsByItselfWhenIdleOrExpiredWithoutAffectingAnotherLab() throws IOException {
         Duration oneSecond = Duration.ofSeconds(1);
         ZoneLab idleLab = startLab(
