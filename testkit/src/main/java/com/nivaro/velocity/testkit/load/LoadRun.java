@@ -98,13 +98,14 @@ public final class LoadRun implements AutoCloseable {
                         () -> new AcknowledgedCharges(workload, senderCount, preloaded.sequenceCount()))
                 .limit(senderCount)
                 .toList();
+        boolean hasOwnCpus = options.senderCpus().getCount() > 0;
         SplittableRandom random = new SplittableRandom(workload.seed());
         for (int index = 0; index < senderCount; index++) {
             int senderIndex = index;
             long seed = random.nextLong();
             startThread(dispatcher.clients().getThreadFactory(index), "load-sender-" + index, new FutureTask<>(() -> {
-                if (options.senderCpus().getCount() > 0) {
-                    Scheduling.shortenTimeSlice();
+                if (hasOwnCpus) {
+                    Scheduling.preferCurrentThread();
                 }
                 // What a thread allocates itself shares no cache line with what another one writes.
                 new Sender(context, dispatcher, chargesBySender, senderIndex, new SplittableRandom(seed)).run();
@@ -121,6 +122,9 @@ public final class LoadRun implements AutoCloseable {
             }));
         }
         startThread(Thread::new, "load-progress", new FutureTask<>(() -> {
+            if (hasOwnCpus) {
+                Scheduling.preferSafepointThreads(options.senderCpus());
+            }
             monitor.monitorTraffic(isSendingDone, context.history()::reserveRows);
             return true;
         }));

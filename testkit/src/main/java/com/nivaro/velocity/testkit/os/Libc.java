@@ -88,11 +88,11 @@ public final class Libc {
         return callFunction(DOWNCALL, SCHED_SETAFFINITY, 0, cpuMask.byteSize(), cpuMask.address());
     }
 
-    /** Sets the {@code sched_attr} of the calling thread. */
-    public static int setSchedulingAttributes(MemorySegment attributes) {
+    /** Sets the {@code sched_attr} of a thread; {@code threadId} is 0 for the calling one. */
+    public static int setSchedulingAttributes(int threadId, MemorySegment attributes) {
         // The C library has no function for this system call before glibc 2.41.
         int number = System.getProperty("os.arch").equals("amd64") ? 314 : 274;
-        return callFunction(VARIADIC_DOWNCALL, SYSCALL, number, 0, attributes.address());
+        return callFunction(VARIADIC_DOWNCALL, SYSCALL, number, threadId, attributes.address());
     }
 
     private static MemorySegment findFunction(String name) {

@@ -215,7 +215,7 @@ public final class PeerRun {
         @Override
         public void run() {
             if (senderCpus.getCount() > 0) {
-                Scheduling.shortenTimeSlice();
+                Scheduling.preferCurrentThread();
             }
             arrivals.generateArrivals(workload.rate() / senderCount, this::sendArrival);
         }
