@@ -4,6 +4,7 @@ import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.server.Node;
 import com.nivaro.velocity.server.config.ConfigException;
 import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.threads.HeapPages;
 import com.nivaro.velocity.server.tls.NodeTls;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.PrivateFiles;
@@ -77,7 +78,8 @@ public record WarmUp(Duration timeLimit, boolean waitsForCompilation) implements
             Files.write(
                     getAttemptsFile(PrivateFiles.createDirectories(directory)), new byte[(int) unfinishedCount + 1]);
             Result result;
-            try (DivertedLog _ = new DivertedLog(logFile)) {
+            try (DivertedLog _ = new DivertedLog(logFile);
+ HeapPages _ = HeapPages.startCollapse()) {
                 result = runCluster(config, schemaText, tls, directory);
             } finally {
                 Directories.deleteRecursively(directory);
