@@ -94,7 +94,7 @@ class ReadTest extends FakeClusterFixture {
                 .limit(5_000)
                 .toList()
                 .forEach(future -> assertFailure(future, ErrorCode.NO_QUORUM));
-        assertThat(attemptCount.get()).isLessThanOrEqualTo(5_000 + 500 + 1_000);
+        assertThat(attemptCount.get()).isLessThanOrEqualTo(5_000 + 500 + 20);
     }
 
     @Test

@@ -45,8 +45,8 @@ public final class Dispatcher {
     private final TimeRefusals timeRefusals;
     private final @Nullable CallObserver observer;
     private final RequestTable table = new RequestTable(MonotonicClock.nanoTime());
-    private final AttemptBudget hedgeBudget = new AttemptBudget(1_000);
-    private final AttemptBudget overloadRetryBudget = new AttemptBudget(10_000);
+    private final AttemptBudget hedgeBudget = new AttemptBudget(20, 1_000, MonotonicClock.nanoTime());
+    private final AttemptBudget overloadRetryBudget = new AttemptBudget(10_000, 10_000, MonotonicClock.nanoTime());
     private @Nullable ScheduledFuture<?> timer;
     private long timerNanos = Long.MAX_VALUE;
 
@@ -94,9 +94,9 @@ public final class Dispatcher {
         long timeoutNanos = Math.max(0, request.deadlineNanos - nowNanos);
         long marginNanos = Math.min(Math.max(timeoutNanos / 10, MIN_MARGIN_NANOS), MAX_MARGIN_NANOS);
         request.nodeDeadlineNanos = request.deadlineNanos - Math.min(marginNanos, timeoutNanos / 2);
-        overloadRetryBudget.recordRequest();
+        overloadRetryBudget.recordRequest(nowNanos);
         if (request.kind == Request.Kind.READ) {
-            hedgeBudget.recordRequest();
+            hedgeBudget.recordRequest(nowNanos);
         }
         if (timeoutNanos <= ConcurrencyLimit.MAX_TIMEOUT_NANOS
                 && (request.kind == Request.Kind.WRITE || canTryAnotherReplica(request))) {
