@@ -70,8 +70,6 @@ public final class ShardThread implements ShardHost {
     private static final long CHECKPOINT_REQUEST_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final int MAX_WRITES_PER_SECOND = 10_000;
-    /** The interval of a busy shard's iterations. A write waits for about 2.5 of them. */
-    private static final long TICK_NANOS = TimeUnit.MICROSECONDS.toNanos(750);
 
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -489,7 +487,7 @@ public final class ShardThread implements ShardHost {
         }
         long deadlineNanos = shard.poll();
         if (loadMeter.isBusy() && !shard.hasDueWork()) {
-            loop.requestTick(TICK_NANOS);
+            loop.requestTick(loadMeter.getTickNanos());
         }
         log.submitBatch();
         deadlineNanos = Math.min(deadlineNanos, links.flushLinks(nowNanos, batcher));
@@ -521,6 +519,7 @@ public final class ShardThread implements ShardHost {
         loadMeter.recordTotals(
                 runningShard.getRequestCount(),
                 replicaReports.stream().mapToLong(ReplicaReport::appliedBytes).sum(),
+                previousCpuNanos,
                 nowNanos);
         isShardCatchingUp = runningShard.isCatchingUp();
         isNodeCatchingUp = allShards.stream().anyMatch(ShardThread::isCatchingUp);
