@@ -79,7 +79,7 @@ public record WarmUp(Duration timeLimit, boolean waitsForCompilation) implements
                     getAttemptsFile(PrivateFiles.createDirectories(directory)), new byte[(int) unfinishedCount + 1]);
             Result result;
             try (DivertedLog _ = new DivertedLog(logFile);
- HeapPages _ = HeapPages.startCollapse()) {
+                    HeapPages _ = HeapPages.startCollapse()) {
                 result = runCluster(config, schemaText, tls, directory);
             } finally {
                 Directories.deleteRecursively(directory);

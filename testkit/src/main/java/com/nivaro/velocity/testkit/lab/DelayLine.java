@@ -78,7 +78,7 @@ final class DelayLine {
         }
     }
 
-    // Reads and writes alternate, and so do the devices, so that a burst of one does not add to the delay of the others.
+    // Reads and writes alternate, and so do the devices, so that no burst adds to the delay of other packets.
     private void forwardOnce() {
         long nowNanos = System.nanoTime();
         boolean isBusy = sendDuePacket(extraDelayQueue, nowNanos);

@@ -46,8 +46,8 @@ record TunLinks(LabTopology topology, Duration oneWayDelay) implements ZoneLinks
         CpuSet dedicatedCpus = allowedCpus.getCount() == ZONES.size() ? allowedCpus : CpuSet.UNPINNED;
         for (String zone : ZONES) {
             int zoneNumber = LabTopology.getZoneNumber(zone);
-            DelayLine delayLine =
-                    new DelayLine(zoneNumber, descriptors, clientDescriptors[zoneNumber], oneWayDelay, replicationDelay);
+            DelayLine delayLine = new DelayLine(
+                    zoneNumber, descriptors, clientDescriptors[zoneNumber], oneWayDelay, replicationDelay);
             Thread.ofPlatform().name("delay-line-" + zone).daemon().start(() -> {
                 dedicatedCpus.pinCurrentThread(ZONES.indexOf(zone));
                 delayLine.forwardPackets();
@@ -66,8 +66,10 @@ record TunLinks(LabTopology topology, Duration oneWayDelay) implements ZoneLinks
         for (String device : List.of(NODE_DEVICE, CLIENT_DEVICE)) {
             commands.append("link set %s mtu %s txqueuelen 10000 up\n".formatted(device, LabNetwork.MTU));
         }
-        commands.append("route add 127.%s.0.0/16 dev %s src %s\n".formatted(topology.labId(), NODE_DEVICE, nodeAddress));
-        commands.append("rule add from %s lookup %s\n".formatted(topology.getClientAddress(zone), CLIENT_ROUTING_TABLE));
+        commands.append(
+                "route add 127.%s.0.0/16 dev %s src %s\n".formatted(topology.labId(), NODE_DEVICE, nodeAddress));
+        commands.append(
+                "rule add from %s lookup %s\n".formatted(topology.getClientAddress(zone), CLIENT_ROUTING_TABLE));
         for (String otherZone : LabTopology.getOtherZones(zone)) {
             commands.append("route add %s dev %s src %s\n"
                     .formatted(topology.getClientAddress(otherZone), CLIENT_DEVICE, nodeAddress));

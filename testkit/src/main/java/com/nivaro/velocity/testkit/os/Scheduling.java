@@ -60,7 +60,9 @@ public final class Scheduling {
             Matcher status = THREAD_STATUS.matcher(Files.readString(task.resolve("status")));
             return status.find()
                     && !BACKGROUND_THREAD_NAME.matcher(status.group(1)).lookingAt()
-                    && !excludedCpus.cpus().containsAll(CpuSet.parseList(status.group(2)).cpus());
+                    && !excludedCpus
+                            .cpus()
+                            .containsAll(CpuSet.parseList(status.group(2)).cpus());
         } catch (IOException _) {
             // The thread has ended.
             return false;

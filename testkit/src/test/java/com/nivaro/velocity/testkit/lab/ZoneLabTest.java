@@ -124,7 +124,8 @@ class ZoneLabTest {
         DatagramSocket nodeB = openNodeSocket(lab, "b");
         DatagramSocket clientA = openClientSocket(lab, "a");
         DatagramSocket clientB = openClientSocket(lab, "b");
-        DatagramPacket request = new DatagramPacket(new byte[4000], 4000, openNodeSocket(lab, "c").getLocalSocketAddress());
+        DatagramPacket request = new DatagramPacket(
+                new byte[4000], 4000, openNodeSocket(lab, "c").getLocalSocketAddress());
         DatagramPacket response = new DatagramPacket(new byte[4000], 4000, clientB.getLocalSocketAddress());
         // Either kind alone fills a queue of 16 MiB, and then the 10,000 packets of its device, which drops the others.
         for (int index = 0; index < 15_000; index++) {
