@@ -8,6 +8,12 @@ final class DeltaIntervals {
     /** The longest time between two rounds, each of which then renews the subscriptions. */
     static final long BACKGROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** The same while bounded-stale reads arrive, whose staleness is this plus the duration of a round. */
+    static final long STALE_READ_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** For how long that applies after such a read. */
+    static final long STALE_READ_LINGER_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     static final long SUBSCRIPTION_TIMEOUT_NANOS = 3 * BACKGROUND_NANOS;
 
     private static final long MIN_TICK_NANOS = TimeUnit.MICROSECONDS.toNanos(250);

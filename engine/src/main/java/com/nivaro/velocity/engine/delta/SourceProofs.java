@@ -24,6 +24,7 @@ public final class SourceProofs {
     private final BitSet sourcesWithUnknownLoss = new BitSet();
 
     private long lastRound;
+    private long frequentRoundsEndNanos = Instants.NEVER;
     private long commonRound = Instants.NEVER;
     private boolean isCommonRoundOutdated;
     private boolean isRoundRequested;
@@ -43,6 +44,11 @@ public final class SourceProofs {
     public long requestRound() {
         isRoundRequested = true;
         return lastRound + 1;
+    }
+
+    /** Shortens the time between rounds for the reads that follow, because a round that a read requests is too late for it. */
+    public void recordBoundedStaleRead(long nowNanos) {
+        frequentRoundsEndNanos = nowNanos + DeltaIntervals.STALE_READ_LINGER_NANOS;
     }
 
     /** Returns the last round that every source has proven, or {@link Instants#NEVER}. */
@@ -84,7 +90,10 @@ public final class SourceProofs {
     }
 
     long getNextRoundNanos(long intervalNanos) {
-        return Instants.getNextMultiple(lastRound, isRoundRequested ? intervalNanos : DeltaIntervals.BACKGROUND_NANOS);
+        long backgroundNanos = lastRound < frequentRoundsEndNanos
+                ? Math.max(intervalNanos, DeltaIntervals.STALE_READ_ROUND_NANOS)
+                : DeltaIntervals.BACKGROUND_NANOS;
+        return Instants.getNextMultiple(lastRound, isRoundRequested ? intervalNanos : backgroundNanos);
     }
 
     void startRound(long round) {

@@ -2,6 +2,7 @@ package com.nivaro.velocity.engine.feature;
 
 import com.nivaro.velocity.engine.context.ClusterClock;
 import com.nivaro.velocity.engine.context.ShardContext;
+import com.nivaro.velocity.engine.host.KeyQueryResult;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.aggregate.RecentValues;
 import com.nivaro.velocity.processor.format.SizePrefix;
@@ -11,6 +12,8 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.AppendAnswer;
 import com.nivaro.velocity.protocol.frame.FeatureAnswer;
 import com.nivaro.velocity.protocol.frame.Responses;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the response to a {@link FeatureCall} whose event is durable: its {@link FeatureAnswer}, and the append's own answer. */
@@ -19,9 +22,15 @@ final class FeatureAnswerWriter {
      * node's reading falls behind while it gets no new sample. */
     private static final long MAX_CLOCK_ERROR_MILLIS = 100 + ClusterClock.MAX_SAMPLE_AGE_MILLIS;
 
+    private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final List<KeyQueryResult> RESULTS = List.of(KeyQueryResult.values());
+
     private final ShardContext context;
+    private final long[] keyCountsByResult = new long[RESULTS.size()];
     private final ByteReader head = new ByteReader();
     private final ByteWriter heldKey = new ByteWriter();
+
+    private long nextReportNanos = Long.MIN_VALUE;
 
     // Of the answer that was last read.
     private Position event = new Position(0, 0, 0);
@@ -62,6 +71,20 @@ final class FeatureAnswerWriter {
         }
     }
 
+    /** Passes the counts of secondary keys to the observer, if that is due. An idle shard polls often enough. */
+    void reportResults(long nowNanos) {
+        if (nowNanos < nextReportNanos) {
+            return;
+        }
+        nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
+        for (int index = 0; index < keyCountsByResult.length; index++) {
+            if (keyCountsByResult[index] > 0) {
+                context.host().getObserver().addKeyQueries(RESULTS.get(index), keyCountsByResult[index]);
+                keyCountsByResult[index] = 0;
+            }
+        }
+    }
+
     private void readEvent(FeatureCall call, ByteReader answer) {
         head.wrap(answer.getArray(), answer.getOffset(), answer.getRemaining());
         if (call.hasDecision) {
@@ -88,6 +111,10 @@ final class FeatureAnswerWriter {
             int keyIndex = call.set.getKey(slot).index();
             int prefixOffset = SizePrefix.beginContent(response.writeVarLong(keyIndex));
             byte[] content = call.findStateBefore(slot, event.offset());
+            if ((call.queriedSlots & 1L << slot) != 0) {
+                KeyQueryResult result = content == null ? call.explainMissingKey(slot) : KeyQueryResult.PRESENT;
+                keyCountsByResult[RESULTS.indexOf(result)]++;
+            }
             if (content != null) {
                 response.writeBytes(content);
             } else if (ownValues != null && ownValues.hasKey(keyIndex)) {

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.engine.feature;
 
 import com.nivaro.velocity.engine.host.ClientSession;
+import com.nivaro.velocity.engine.host.KeyQueryResult;
 import com.nivaro.velocity.engine.request.Request;
 import com.nivaro.velocity.processor.feature.FeatureSet;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -35,7 +36,10 @@ final class FeatureCall implements ClientSession {
     final long requestId;
     final ClientSession session;
 
-    /** A bit for each slot that has had a query, and no final reply. */
+    /** A bit for each slot that has had a query. */
+    long queriedSlots;
+
+    /** Those of {@link #queriedSlots} that have had no final reply. */
     long pendingSlots;
 
     /** The body of the append's own answer while that waits, and otherwise null. */
@@ -80,6 +84,14 @@ final class FeatureCall implements ClientSession {
             state = state.earlier;
         }
         return state == null ? null : state.content;
+    }
+
+    /** Returns why {@link #findStateBefore} has no state of a queried key. */
+    KeyQueryResult explainMissingKey(int slot) {
+        if (statesBySlot[slot] != null) {
+            return KeyQueryResult.OVERTAKEN;
+        }
+        return isPending(slot) ? KeyQueryResult.TIMEOUT : KeyQueryResult.UNAVAILABLE;
     }
 
     @Override

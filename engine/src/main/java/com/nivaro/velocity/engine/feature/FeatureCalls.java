@@ -75,9 +75,10 @@ final class FeatureCalls {
             keyValue.clear();
             if (set.getKey(slot).isSecondary() && parser.tryWriteKey(set.getKey(slot), keyValue)) {
                 queries.addQuery(call, slot, keyValue);
-                call.pendingSlots |= 1L << slot;
+                call.queriedSlots |= 1L << slot;
             }
         }
+        call.pendingSlots = call.queriedSlots;
         if (call.pendingSlots != 0) {
             callsById.put(call.id, call);
         }
@@ -123,7 +124,7 @@ final class FeatureCalls {
 
     /** Reads a {@link PeerMessageType#RETURNED_QUERIES}. */
     void receiveReturnedQueries(ByteReader body) {
-        if (queries.trySendQueries(context.readPartition(body), body.readByte(), body)) {
+        if (queries.trySendQueries(context.readPartition(body), body.readByte(), KeyQueries.UNKNOWN_INSTANT, body)) {
             return;
         }
         while (body.hasRemaining()) {
@@ -137,7 +138,7 @@ final class FeatureCalls {
 
     /** Sends the new queries and the responses that are due, after the replicas have been polled. Returns the next deadline. */
     long poll(long nowNanos) {
-        queries.sendMessages();
+        queries.sendMessages(nowNanos);
         if (!respondedCalls.isEmpty()) {
             frames.wrap(responses.getArray(), 0, responses.getSize());
             for (FeatureCall call : respondedCalls) {
@@ -149,9 +150,10 @@ final class FeatureCalls {
         while (!heldCalls.isEmpty()
                 && (heldCalls.element().heldAnswer == null || heldCalls.element().deadlineNanos <= nowNanos)) {
             FeatureCall call = heldCalls.remove();
-            endCall(call);
             answerWriter.releaseAnswer(call);
+            endCall(call);
         }
+        answerWriter.reportResults(nowNanos);
         return heldCalls.isEmpty() ? Instants.NO_DEADLINE : heldCalls.element().deadlineNanos;
     }
 
@@ -178,8 +180,8 @@ final class FeatureCalls {
             answerWriter.holdAnswer(call, frame, state);
             heldCalls.add(call);
         } else {
-            endCall(call);
             answerWriter.writeResponse(call, frame, state);
+            endCall(call);
         }
     }
 

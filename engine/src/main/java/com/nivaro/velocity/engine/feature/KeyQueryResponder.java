@@ -23,7 +23,9 @@ final class KeyQueryResponder {
     /** A staleness up to this needs no closer look. */
     private static final long TARGET_STALENESS_MILLIS = 15;
 
-    private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+    private static final long MAX_SCANNED_PROOF_AGE_MILLIS = 30;
+
+    private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     // Rounds continue at a longer interval after the last query, because the delta of the next one can overtake a new
     // round.
@@ -34,13 +36,21 @@ final class KeyQueryResponder {
     /** After rounds have resumed, queries wait this long for the first. A later proof means a fault, which waiting does not cure. */
     private static final long FIRST_ROUND_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    private static final int PREFETCH_COUNT = 16;
+    /** The size of a batch, and about the number of queries whose keys are prefetched together. */
+    private static final int PREFETCH_COUNT = 32;
+
     private static final int MAX_MESSAGE_BYTES = 128 * 1024;
 
+    /** Every call of {@code queries} had begun by {@code callNanos}. */
     private record Batch(
-            int partition, int originNodeId, int originPartition, int triedZoneCount, List<KeyQuery> queries) {
+            int partition,
+            int originNodeId,
+            int originPartition,
+            int triedZoneCount,
+            long callNanos,
+            List<KeyQuery> queries) {
         Batch withQueries(List<KeyQuery> newQueries) {
-            return new Batch(partition, originNodeId, originPartition, triedZoneCount, newQueries);
+            return new Batch(partition, originNodeId, originPartition, triedZoneCount, callNanos, newQueries);
         }
     }
 
@@ -65,11 +75,18 @@ final class KeyQueryResponder {
 
     /** Queues the queries until the next poll, whose reading of the clocks their staleness needs. */
     void receiveQueries(int fromNodeId, int partition, ByteReader body) {
-        Batch batch = new Batch(partition, fromNodeId, context.readPartition(body), body.readByte(), new ArrayList<>());
+        int originPartition = context.readPartition(body);
+        int triedZoneCount = body.readByte();
+        long arrivalNanos = body.readLong();
+        // Only the shards of one node share a clock.
+        long callNanos = fromNodeId == context.config().nodeId() ? arrivalNanos : KeyQueries.UNKNOWN_INSTANT;
         while (body.hasRemaining()) {
-            batch.queries.add(KeyQuery.read(context, body));
+            List<KeyQuery> queries = new ArrayList<>(4);
+            while (body.hasRemaining() && queries.size() < PREFETCH_COUNT) {
+                queries.add(KeyQuery.read(context, body));
+            }
+            batches.add(new Batch(partition, fromNodeId, originPartition, triedZoneCount, callNanos, queries));
         }
-        batches.add(batch);
     }
 
     /** Answers the queued queries, and returns the next deadline. It precedes the polls of the replicas, which can apply their events. */
@@ -80,7 +97,10 @@ final class KeyQueryResponder {
                 nextRoundNanos = nowNanos;
             }
             roundsEndNanos = nowNanos + ROUND_LINGER_NANOS;
-            batches.forEach(batch -> answerBatch(batch, nowNanos));
+            for (int index = 0, prefetchedEnd = 0; index < batches.size(); index++) {
+                prefetchedEnd = index < prefetchedEnd ? prefetchedEnd : prefetchBatches(index);
+                answerBatch(batches.get(index), nowNanos);
+            }
             batches.clear();
         }
         if (nowNanos >= roundsEndNanos) {
@@ -102,30 +122,38 @@ final class KeyQueryResponder {
         }
     }
 
+    /** Announces the keys of several batches, because one often has a single query. Returns the index of the next batch. */
+    private int prefetchBatches(int firstIndex) {
+        int index = firstIndex;
+        for (int queryCount = 0; index < batches.size() && queryCount < PREFETCH_COUNT; index++) {
+            Batch batch = batches.get(index);
+            SecondaryKeyReader reader = replicas.findReader(batch.partition);
+            if (reader != null) {
+                batch.queries.forEach(query -> reader.prefetchKey(query.key()));
+                queryCount += batch.queries.size();
+            }
+        }
+        return index;
+    }
+
     private void answerBatch(Batch batch, long nowNanos) {
         SecondaryKeyReader reader = replicas.findReader(batch.partition);
         if (reader == null || !reader.canAnswer(nowNanos)) {
             returnBatch(batch);
             return;
         }
-        long commonMillis = reader.measureStalenessMillis(nowNanos);
-        List<KeyQuery> queries = batch.queries;
+        long callNanos = Math.min(batch.callNanos, nowNanos);
+        long commonMillis = reader.measureStalenessMillis(callNanos);
+        // The scans of an overloaded replica would be long, and could not make a value recent enough to matter.
+        boolean measuresEachKey = commonMillis > TARGET_STALENESS_MILLIS
+                && reader.measureProofAgeMillis(callNanos) <= MAX_SCANNED_PROOF_AGE_MILLIS;
         List<KeyQuery> heldQueries = new ArrayList<>();
-        for (int start = 0; start < queries.size(); start += PREFETCH_COUNT) {
-            int end = Math.min(start + PREFETCH_COUNT, queries.size());
-            for (int index = start; index < end; index++) {
-                reader.prefetchKey(queries.get(index).key());
-            }
-            for (int index = start; index < end; index++) {
-                KeyQuery query = queries.get(index);
-                long stalenessMillis = commonMillis <= TARGET_STALENESS_MILLIS
-                        ? commonMillis
-                        : reader.measureStalenessMillis(query.key(), nowNanos);
-                boolean isFinal = stalenessMillis <= TARGET_STALENESS_MILLIS || nowNanos >= firstRoundDeadlineNanos;
-                addReply(batch, query, reader, stalenessMillis, isFinal);
-                if (!isFinal) {
-                    heldQueries.add(query);
-                }
+        for (KeyQuery query : batch.queries) {
+            long stalenessMillis = measuresEachKey ? reader.measureStalenessMillis(query.key(), callNanos) : commonMillis;
+            boolean isFinal = stalenessMillis <= TARGET_STALENESS_MILLIS || nowNanos >= firstRoundDeadlineNanos;
+            addReply(batch, query, reader, stalenessMillis, isFinal);
+            if (!isFinal) {
+                heldQueries.add(query);
             }
         }
         sendReplies(batch, reader);

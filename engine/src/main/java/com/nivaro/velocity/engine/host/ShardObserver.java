@@ -12,6 +12,9 @@ public interface ShardObserver {
     /** Reports the time from a request's arrival to its response. The sample stands for {@code weight} requests. */
     default void addLatencySample(Operation operation, long latencyNanos, long weight) {}
 
+    /** Reports the secondary keys of the feature sets that were answered since the previous call for {@code result}. */
+    default void addKeyQueries(KeyQueryResult result, long keyCount) {}
+
     default void addRefusal(ErrorCode code) {}
 
     default void addWonElection() {}

@@ -146,6 +146,9 @@ public final class ReadQueue {
                 || !freshness.reflectsMinPositions(bounds)) {
             read.requiredRound = freshness.requestRound();
         }
+        if (isSecondary && bounds.maxStalenessNanos() > 0) {
+            secondaryFreshness.proofs().recordBoundedStaleRead(arrivalNanos);
+        }
         if (bounds.maxStalenessNanos() > 0 || prepared.allowsPartialAnswer()) {
             dueReads.add(read);
         } else {

@@ -43,17 +43,22 @@ public final class SecondaryKeyReader {
                 && !schemaBarrier.blocksReads(staleness.primary().raft().getEpoch());
     }
 
-    /** Returns a staleness of at least 1 ms that holds for every key. */
-    public long measureStalenessMillis(long nowNanos) {
-        return measureSince(freshness.getFreshInstantNanos(), nowNanos);
+    /** Returns a staleness of at least 1 ms that holds for every key, and for the calls that began by {@code callNanos}. */
+    public long measureStalenessMillis(long callNanos) {
+        return measureSince(freshness.getFreshInstantNanos(), callNanos);
+    }
+
+    /** Returns the lowest staleness that any key can have. */
+    public long measureProofAgeMillis(long callNanos) {
+        return measureSince(freshness.getProvenRound(), callNanos);
     }
 
     /** Returns a staleness that does not count the unapplied deltas of other keys. It scans their fingerprints. */
-    public long measureStalenessMillis(SecondaryKeyQuery query, long nowNanos) {
+    public long measureStalenessMillis(SecondaryKeyQuery query, long callNanos) {
         long round = freshness.getProvenRound();
         return freshness.isConfirmed(round, query.computeFingerprint())
-                ? Math.min(measureSince(round, nowNanos), measureStalenessMillis(nowNanos))
-                : measureStalenessMillis(nowNanos);
+                ? Math.min(measureSince(round, callNanos), measureStalenessMillis(callNanos))
+                : measureStalenessMillis(callNanos);
     }
 
     /** Returns whether the key reflects everything that was acknowledged before {@code round} started. */
@@ -79,9 +84,9 @@ public final class SecondaryKeyReader {
         }
     }
 
-    private long measureSince(long proofNanos, long nowNanos) {
+    private long measureSince(long proofNanos, long callNanos) {
         return context.clockSampler().canMeasureSince(proofNanos)
-                ? Math.max(1, Math.ceilDiv(nowNanos - proofNanos, 1_000_000))
+                ? Math.max(1, Math.ceilDiv(callNanos - proofNanos, 1_000_000))
                 : UNKNOWN_STALENESS;
     }
 }

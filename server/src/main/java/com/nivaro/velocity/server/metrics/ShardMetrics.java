@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.metrics;
 
+import com.nivaro.velocity.engine.host.KeyQueryResult;
 import com.nivaro.velocity.engine.host.Operation;
 import com.nivaro.velocity.engine.host.ShardObserver;
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -18,6 +19,7 @@ public final class ShardMetrics implements ShardObserver {
     private final Function<Operation, CounterDataPoint> requests;
     private final Function<Operation, DurationHistogram> latencies;
     private final Function<ErrorCode, CounterDataPoint> errors;
+    private final Function<KeyQueryResult, CounterDataPoint> keyQueries;
     private final CounterDataPoint elections;
     private final DurationHistogram checkpoints;
     private final CounterDataPoint fetchedCheckpoints;
@@ -36,6 +38,11 @@ public final class ShardMetrics implements ShardObserver {
                 List.of(Operation.values()));
         errors = registry.addCounters(
                 "velocity_request_errors_total", "Requests that a shard refused.", "code", List.of(ErrorCode.values()));
+        keyQueries = registry.addCounters(
+                "velocity_secondary_features_total",
+                "Secondary keys of answered feature sets. Those that are not present were missing.",
+                "result",
+                List.of(KeyQueryResult.values()));
         elections = registry.addCounter("velocity_elections_won_total", "Times this node became a partition's owner.");
         checkpoints = registry.addHistogram(
                 "velocity_checkpoint_duration_seconds", "Time from a checkpoint's cut until it is durable.");
@@ -56,6 +63,11 @@ public final class ShardMetrics implements ShardObserver {
         if (operation == Operation.APPEND) {
             appendListener.accept(latencyNanos);
         }
+    }
+
+    @Override
+    public void addKeyQueries(KeyQueryResult result, long keyCount) {
+        keyQueries.apply(result).inc(keyCount);
     }
 
     @Override

@@ -14,6 +14,7 @@ import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.server.InProcessCluster;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -168,6 +169,18 @@ class FeatureSetApiTest {
     }
 
     @Test
+    void countsTheSecondaryKeysOfARetryAsOvertaken() {
+        Event charge = createCharge("e1", "metric", "card", 1).with("channel", "metric");
+        client.append(STREAM, charge, SCORER);
+        client.read(STREAM, "channel", "metric");
+        double earlierCount = countSecondaryKeys("overtaken");
+
+        assertThat(client.append(STREAM, charge, SCORER).missing()).contains("channel");
+
+        InProcessCluster.waitUntil("the key is counted", () -> countSecondaryKeys("overtaken") > earlierCount);
+    }
+
+    @Test
     void refusesAnUnknownSetForANewEventButNotForARetry() {
         Event charge = createCharge("e1", "unknown", "card", 1);
         AppendOptions options = SCORER.withFeatureSet("small");
@@ -220,6 +233,24 @@ class FeatureSetApiTest {
             http.post(EVENTS + "&features=scorer&features_timeout_ms=10001", event.formatted("h5", 1))
                     .requireProblem(400, "invalid_input", "features_timeout_ms");
         }
+    }
+
+    private static double countSecondaryKeys(String result) {
+        String prefix = "velocity_secondary_features_total{result=\"%s\"} ".formatted(result);
+        double keyCount = 0;
+        for (int nodeId : InProcessCluster.NODE_IDS) {
+            try (RawHttpConnection http = new RawHttpConnection(cluster.getHttpPort(nodeId))) {
+                keyCount += http.get("/metrics")
+                        .body()
+                        .lines()
+                        .filter(line -> line.startsWith(prefix))
+                        .mapToDouble(line -> Double.parseDouble(line.substring(prefix.length())))
+                        .sum();
+            } catch (IOException failure) {
+                throw new UncheckedIOException(failure);
+            }
+        }
+        return keyCount;
     }
 
     private static Event createCharge(String id, String account, String card, long amount) {
