@@ -240,8 +240,10 @@ final class Simulation implements AutoCloseable {
                 new BackfillLossPhase(clients, random.split()).runPhase();
             }
             operator.stopWatching();
-            if (!hasMoves && !hasSchemaChanges && random.nextInt(4) == 0) {
-                new PairedDiskFaults(this, random.split(), timedTrace).runPhase();
+            // With its own generator, a change of the engine's timing does not change which of these faults a seed has.
+            SplittableRandom diskRandom = new SplittableRandom(-seed);
+            if (!hasMoves && !hasSchemaChanges && diskRandom.nextInt(4) == 0) {
+                new PairedDiskFaults(this, diskRandom, timedTrace).runPhase();
             }
         } catch (RuntimeException exception) {
             exchanges.forEach(exchange -> trace.accept(exchange.toString()));

@@ -23,6 +23,9 @@ final class PartitionFiles {
     /** Whether the checkpoint has damage that a start finds. */
     boolean isCheckpointUnloadable;
 
+    /** The minimum index of the last request for a copy. As on a node, an older checkpoint is then renewed. */
+    long requestedCheckpointIndex;
+
     Set<ReplicaFlag> flags = Set.of();
 
     private final List<LogEntry> entries = new ArrayList<>();

@@ -195,10 +195,13 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
                     SimulatedCluster.SCHEMA, partition, cluster.getLayout().getPartitionCount());
             var options = new ReceiveOptions(
                     minimumIndex, ancestry, request.trustsOwnRecords() && !files.hasDamagedCheckpoint);
-            if (!source.isRunning()
+            boolean reachesSource = source.isRunning() && cluster.getNetwork().isConnected(node.getId(), sourceNodeId);
+            if (reachesSource) {
+                source.getDisk().getFiles(partition).requestedCheckpointIndex = minimumIndex;
+            }
+            if (!reachesSource
                     || source.getDisk().getFiles(partition).hasDamagedCheckpoint
                     || source.getDisk().getFiles(partition).isCheckpointUnloadable
-                    || !cluster.getNetwork().isConnected(node.getId(), sourceNodeId)
                     || sourceStore.getPoint().index() < minimumIndex
                     || !files.store.tryCopyFrom(sourceStore, options)) {
                 return () -> callback.accept(null);
@@ -219,7 +222,9 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
 
     @Override
     public long getRequestedCheckpointIndex() {
-        return files.store instanceof RealCheckpointStore store ? store.getRequestedIndex() : 0;
+        return Math.max(
+                files.requestedCheckpointIndex,
+                files.store instanceof RealCheckpointStore store ? store.getRequestedIndex() : 0);
     }
 
     private RestoredCheckpoint restoreState() {
