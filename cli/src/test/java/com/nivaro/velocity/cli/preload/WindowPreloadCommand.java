@@ -22,8 +22,11 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -120,25 +123,38 @@ public final class WindowPreloadCommand implements Callable<Integer> {
             HistoryEncoder encoder, long eventCount, List<PreloadedPartition> partitions, long time) {
         long startNanos = System.nanoTime();
         long roundCount = (long) ROUND_EVENTS_PER_PARTITION * partitions.size();
-        LongFunction<CompletableFuture<List<Append>>> encodeRound = start ->
-                CompletableFuture.supplyAsync(() -> LongStream.range(start, Math.min(eventCount, start + roundCount))
-                        .parallel()
-                        .mapToObj(encoder::encodeAppend)
-                        .toList());
-        partitions.forEach(partition -> partition.activateFeatures(time));
-        CompletableFuture<List<Append>> nextRound = encodeRound.apply(0);
-        for (long start = 0; start < eventCount; start += roundCount) {
-            List<Append> appends = nextRound.join();
-            long end = start + appends.size();
-            nextRound = encodeRound.apply(end);
-            partitions.parallelStream().forEach(partition -> partition.applyAppends(appends, time));
-            partitions.parallelStream().forEach(partition -> {
-                partition.exchangeDeltas(partitions, time);
-                partition.discardChanges();
-            });
-            if (end * PROGRESS_LINE_COUNT / eventCount > start * PROGRESS_LINE_COUNT / eventCount) {
-                printProgress(String.format(Locale.ROOT, "windows of %,d of %,d events", end, eventCount), startNanos);
+        // In the common pool, a partition would wait behind the encoders, and every other partition for that one.
+        int encoderCount = Math.max(2, Runtime.getRuntime().availableProcessors() - partitions.size());
+        try (var encoders = new ForkJoinPool(encoderCount)) {
+            LongFunction<CompletableFuture<Map<Integer, List<Append>>>> encodeRound = start ->
+                    CompletableFuture.supplyAsync(
+                            () -> LongStream.range(start, Math.min(eventCount, start + roundCount))
+                                    .parallel()
+                                    .mapToObj(encoder::encodeAppend)
+                                    .collect(Collectors.groupingBy(Append::partition)),
+                            encoders);
+            partitions.forEach(partition -> partition.activateFeatures(time));
+            CompletableFuture<Map<Integer, List<Append>>> nextRound = encodeRound.apply(0);
+            for (long start = 0; start < eventCount; start += roundCount) {
+                Map<Integer, List<Append>> appendsByPartition = nextRound.join();
+                long end = Math.min(eventCount, start + roundCount);
+                nextRound = encodeRound.apply(end);
+                applyRound(appendsByPartition, partitions, time);
+                if (end * PROGRESS_LINE_COUNT / eventCount > start * PROGRESS_LINE_COUNT / eventCount) {
+                    printProgress(String.format(Locale.ROOT, "windows of %,d of %,d events", end, eventCount), startNanos);
+                }
             }
         }
+    }
+
+    private static void applyRound(
+            Map<Integer, List<Append>> appendsByPartition, List<PreloadedPartition> partitions, long time) {
+        IntStream.range(0, partitions.size())
+                .parallel()
+                .forEach(index -> partitions.get(index).applyAppends(appendsByPartition.getOrDefault(index, List.of()), time));
+        partitions.parallelStream().forEach(partition -> {
+            partition.exchangeDeltas(partitions, time);
+            partition.discardChanges();
+        });
     }
 }
