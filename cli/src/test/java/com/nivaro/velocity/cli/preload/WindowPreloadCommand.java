@@ -126,8 +126,8 @@ public final class WindowPreloadCommand implements Callable<Integer> {
         // In the common pool, a partition would wait behind the encoders, and every other partition for that one.
         int encoderCount = Math.max(2, Runtime.getRuntime().availableProcessors() - partitions.size());
         try (var encoders = new ForkJoinPool(encoderCount)) {
-            LongFunction<CompletableFuture<Map<Integer, List<Append>>>> encodeRound = start ->
-                    CompletableFuture.supplyAsync(
+            LongFunction<CompletableFuture<Map<Integer, List<Append>>>> encodeRound =
+                    start -> CompletableFuture.supplyAsync(
                             () -> LongStream.range(start, Math.min(eventCount, start + roundCount))
                                     .parallel()
                                     .mapToObj(encoder::encodeAppend)
@@ -141,7 +141,8 @@ public final class WindowPreloadCommand implements Callable<Integer> {
                 nextRound = encodeRound.apply(end);
                 applyRound(appendsByPartition, partitions, time);
                 if (end * PROGRESS_LINE_COUNT / eventCount > start * PROGRESS_LINE_COUNT / eventCount) {
-                    printProgress(String.format(Locale.ROOT, "windows of %,d of %,d events", end, eventCount), startNanos);
+                    printProgress(
+                            String.format(Locale.ROOT, "windows of %,d of %,d events", end, eventCount), startNanos);
                 }
             }
         }
@@ -151,7 +152,8 @@ public final class WindowPreloadCommand implements Callable<Integer> {
             Map<Integer, List<Append>> appendsByPartition, List<PreloadedPartition> partitions, long time) {
         IntStream.range(0, partitions.size())
                 .parallel()
-                .forEach(index -> partitions.get(index).applyAppends(appendsByPartition.getOrDefault(index, List.of()), time));
+                .forEach(index ->
+                        partitions.get(index).applyAppends(appendsByPartition.getOrDefault(index, List.of()), time));
         partitions.parallelStream().forEach(partition -> {
             partition.exchangeDeltas(partitions, time);
             partition.discardChanges();

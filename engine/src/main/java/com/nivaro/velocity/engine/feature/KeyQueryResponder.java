@@ -149,7 +149,8 @@ final class KeyQueryResponder {
                 && reader.measureProofAgeMillis(callNanos) <= MAX_SCANNED_PROOF_AGE_MILLIS;
         List<KeyQuery> heldQueries = new ArrayList<>();
         for (KeyQuery query : batch.queries) {
-            long stalenessMillis = measuresEachKey ? reader.measureStalenessMillis(query.key(), callNanos) : commonMillis;
+            long stalenessMillis =
+                    measuresEachKey ? reader.measureStalenessMillis(query.key(), callNanos) : commonMillis;
             boolean isFinal = stalenessMillis <= TARGET_STALENESS_MILLIS || nowNanos >= firstRoundDeadlineNanos;
             addReply(batch, query, reader, stalenessMillis, isFinal);
             if (!isFinal) {

@@ -22,7 +22,9 @@ final class HttpResponses {
     /** The body is written first, at this offset, because the head holds its length. */
     private static final int MAX_HEAD_BYTES = 256;
 
-    private static final int TYPICAL_BODY_BYTES = 512;
+    /** Holds the answer of a feature set with 100 aggregates. A buffer that grows is allocated and copied again. */
+    private static final int INITIAL_BUFFER_BYTES = 4096;
+
     private static final String SUCCESS_HEAD = "HTTP/1.1 200 OK\r\ncontent-type: application/json\r\n";
 
     private HttpResponses() {}
@@ -50,8 +52,7 @@ final class HttpResponses {
                     : Unpooled.wrappedBuffer(head, document.body());
         }
         Object document = result instanceof ApiHandler.MethodNotAllowed refusal ? refusal.problem() : result;
-        ByteBuf response =
-                allocator.ioBuffer(MAX_HEAD_BYTES + TYPICAL_BODY_BYTES).writerIndex(MAX_HEAD_BYTES);
+        ByteBuf response = allocator.ioBuffer(INITIAL_BUFFER_BYTES).writerIndex(MAX_HEAD_BYTES);
         try {
             ResultJson.write(document, new ByteBufOutputStream(response) {
                 @Override
