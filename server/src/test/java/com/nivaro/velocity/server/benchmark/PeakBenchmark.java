@@ -1,0 +1,151 @@
+package com.nivaro.velocity.server.benchmark;
+
+import com.nivaro.velocity.processor.memory.NativeMemory;
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import com.sun.management.ThreadMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Measures the CPU time of an authorization on three nodes, without sockets and log writers. One thread runs a shard of
+ * each node and their stores in virtual time. Each shard has the batches of one of twelve at 1,000,000 authorizations/s.
+ *
+ * <p>Arguments: a schema like {@code examples/payments.yaml}, an empty directory, the size of a checkpoint in MiB, and the
+ * virtual seconds of the warm-up and of the measurement.  The warm-up needs at least 7.
+ */
+final class PeakBenchmark {
+    enum Stage {
+        SHARDS,
+        CHECKPOINTS,
+        MERGES,
+        LOOKUPS
+    }
+
+    private static final int NODE_COUNT = 3;
+    private static final int PARTITION_COUNT = 3;
+    private static final long TICK_NANOS = 750_000;
+    private static final int TICKS_PER_SECOND = 1333;
+    private static final int AUTHORIZATIONS_PER_TICK = 188;
+    private static final int LINK_TICKS = 2;
+    private static final int ELECTION_SECONDS = 5;
+
+    private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    private final List<BenchmarkNode> nodes = new ArrayList<>();
+    private final PeakTraffic traffic;
+    private final Map<Stage, Long> nanosByStage = new EnumMap<>(Stage.class);
+
+    /** By tick, modulo the delay of a link, and by node. */
+    private final List<ByteWriter> peerInputs =
+            Stream.generate(ByteWriter::new).limit((LINK_TICKS + 1) * NODE_COUNT).toList();
+
+    private int tick;
+    private long heapBytes;
+    private long answerCount;
+    private long refusalCount;
+
+    private PeakBenchmark(Schema schema, Path directory, long checkpointBytes) throws IOException {
+        ClusterLayout layout = new ClusterLayout(
+                new UUID(0, 1),
+                PARTITION_COUNT,
+                IntStream.rangeClosed(1, NODE_COUNT)
+                        .mapToObj(id -> new NodeAddress(id, "zone-" + id, "node-" + id, 7400))
+                        .toList());
+        for (int id = 1; id <= NODE_COUNT; id++) {
+            nodes.add(new BenchmarkNode(layout, schema, id, checkpointBytes, directory.resolve("node-" + id)));
+        }
+        traffic = new PeakTraffic(nodes.stream().map(node -> node.requests).toList(), PARTITION_COUNT);
+    }
+
+    public static void main(String[] arguments) throws Exception {
+        int warmUpSeconds = Integer.parseInt(arguments[3]);
+        String text = Files.readString(Path.of(arguments[0]));
+        PeakBenchmark benchmark = new PeakBenchmark(
+                Schema.parse(text, "benchmark"), Path.of(arguments[1]), Long.parseLong(arguments[2]) << 20);
+        benchmark.runTicks(ELECTION_SECONDS, 0);
+        benchmark.runTicks(warmUpSeconds, AUTHORIZATIONS_PER_TICK);
+        benchmark.measureSeconds(Integer.parseInt(arguments[4]));
+        benchmark.nodes.forEach(node -> node.storage.close());
+    }
+
+    private void measureSeconds(int seconds) throws Exception {
+        nanosByStage.clear();
+        heapBytes = 0;
+        answerCount = 0;
+        nodes.forEach(node -> node.logBytes = 0);
+        runTicks(seconds, AUTHORIZATIONS_PER_TICK);
+        long count = (long) seconds * TICKS_PER_SECOND * AUTHORIZATIONS_PER_TICK;
+        nanosByStage.replaceAll((_, nanos) -> nanos / count);
+        System.out.printf(
+                "ns on all nodes: %s; per node: heap %s B, log %.1f B; %.3f answers per authorization, %s refusals%n",
+                nanosByStage,
+                heapBytes / count / NODE_COUNT,
+                nodes.stream().mapToDouble(node -> node.logBytes).sum() / count / NODE_COUNT,
+                (double) answerCount / count,
+                refusalCount);
+    }
+
+    private void runTicks(int seconds, int authorizationsPerTick) throws Exception {
+        for (int endTick = tick + seconds * TICKS_PER_SECOND; tick < endTick; tick++) {
+            NativeMemory.refillReserve(64L << 20);
+            for (int index = 0; index < authorizationsPerTick; index++) {
+                traffic.writeRequests(nodes.getFirst().getWallMillis());
+            }
+            for (BenchmarkNode node : nodes) {
+                runNode(node);
+            }
+        }
+    }
+
+    private void runNode(BenchmarkNode node) throws Exception {
+        node.nowNanos = tick * TICK_NANOS;
+        heapBytes -= threads.getCurrentThreadAllocatedBytes();
+        long startNanos = threads.getCurrentThreadCpuTime();
+        node.runIteration(getPeerInput(0, node.nodeId));
+        heapBytes += threads.getCurrentThreadAllocatedBytes();
+        for (Stage stage = Stage.SHARDS; stage != null; stage = node.runBackgroundWork()) {
+            long endNanos = threads.getCurrentThreadCpuTime();
+            nanosByStage.merge(stage, endNanos - startNanos, Long::sum);
+            startNanos = endNanos;
+        }
+        for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
+            ByteWriter output = node.outputs[nodeId];
+            getPeerInput(nodeId == node.nodeId ? 1 : LINK_TICKS, nodeId)
+                    .writeBytes(output.getArray(), 0, output.getSize());
+            output.clear();
+        }
+        countResponses(node.responses);
+    }
+
+    private ByteWriter getPeerInput(int delayTicks, int nodeId) {
+        return peerInputs.get((tick + delayTicks) % (LINK_TICKS + 1) * NODE_COUNT + nodeId - 1);
+    }
+
+    private void countResponses(ByteWriter responses) {
+        ByteReader reader = new ByteReader(responses.getArray(), 0, responses.getSize());
+        ByteReader frame = new ByteReader();
+        while (reader.hasRemaining()) {
+            FrameType.read(reader.readFrame(frame));
+            frame.readVarLong();
+            if (frame.readByte() == 0) {
+                answerCount++;
+            } else if (refusalCount++ == 0) {
+                System.out.println("first refusal: " + frame.readString());
+            }
+        }
+        responses.clear();
+    }
+}
