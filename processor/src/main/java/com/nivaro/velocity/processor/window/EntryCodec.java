@@ -12,7 +12,7 @@ package com.nivaro.velocity.processor.window;
  */
 final class EntryCodec {
     private static final int UNIT_BITS = 2;
-    private static final int ID_SHIFT = Long.SIZE - 1 - RecordPool.ID_BITS;
+    static final int ID_SHIFT = Long.SIZE - 1 - RecordPool.ID_BITS;
     private static final int UNIT_SHIFT = ID_SHIFT - UNIT_BITS;
 
     /** Keeps the sum of the 2^34 entries that a record can have within 64 bits. */

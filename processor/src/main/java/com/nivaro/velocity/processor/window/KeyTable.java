@@ -31,6 +31,7 @@ final class KeyTable {
     private int[] prefetchedHashes = {};
 
     private final int[] prefetchedIds = new int[WindowStore.MAX_PREFETCH_COUNT];
+    private final int[] foundIds = new int[WindowStore.MAX_PREFETCH_COUNT];
     private int prefetchedCount;
     private int prefetchedIndex;
     private long prefetchedFreedPageCount;
@@ -133,17 +134,15 @@ final class KeyTable {
         prefetchedCount = hashCount;
         prefetchedIndex = 0;
         prefetchedFreedPageCount = records.getFreedPageCount();
-        int absentCount = 0;
+        int foundCount = 0;
         for (int position = 0; position < hashCount; position++) {
             int id = index.findKey(hashes[position], null);
             prefetchedIds[position] = id;
-            if (id == NO_ID) {
-                absentCount++;
-            } else {
-                prefetcher.queueRange(records.getAddress(id), recordBytes);
-            }
+            foundIds[foundCount] = id;
+            foundCount += Integer.signum(id);
         }
-        records.prefetchAllocations(absentCount, prefetcher);
+        records.prefetchRecords(foundIds, foundCount, prefetcher);
+        records.prefetchAllocations(hashCount - foundCount, prefetcher);
     }
 
     private void prefetchLongKeys(Prefetcher prefetcher) {

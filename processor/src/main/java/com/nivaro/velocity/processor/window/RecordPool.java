@@ -27,6 +27,7 @@ final class RecordPool {
     private static final int PAGE_BYTES = SlabAllocator.MAX_BLOCK_BYTES;
     private static final int MIN_PAGE_BYTES = 256;
     private static final int NEXT_FREE_OFFSET = Long.BYTES;
+    private static final int CACHE_LINE_BYTES = 64;
     private static final int MAX_CACHED_IDS = 256;
 
     private final SlabAllocator allocator;
@@ -37,7 +38,9 @@ final class RecordPool {
     /** Freed records, which are in the processor's cache but still count in {@link #usedCounts}. */
     private final int[] cachedIds = new int[MAX_CACHED_IDS];
 
-    private long[] addresses = {};
+    /** For each page its address and its sum, which then share a cache line. */
+    private long[] pages = {};
+
     private long[] handles = {};
     private int[] usedCounts = {};
     private int[] freeListHeads = {};
@@ -70,7 +73,28 @@ final class RecordPool {
     }
 
     long getAddress(int id) {
-        return addresses[id >>> INDEX_BITS] + (long) (id & INDEX_MASK) * recordBytes;
+        return pages[2 * getPage(id)] + (long) (id & INDEX_MASK) * recordBytes;
+    }
+
+    /** Changes a number that the owner keeps for the page of {@code id}. It starts at 0. */
+    void addToPageSum(int id, long difference) {
+        pages[2 * getPage(id) + 1] += difference;
+    }
+
+    long getPageSum(int page) {
+        return pages[2 * page + 1];
+    }
+
+    /** Queues the whole records of the first {@code count} of {@code ids}. Its loop is short, so the loads of {@link #pages} overlap. */
+    void prefetchRecords(int[] ids, int count, Prefetcher prefetcher) {
+        boolean isOneLine = CACHE_LINE_BYTES % recordBytes == 0;
+        for (int index = 0; index < count; index++) {
+            if (isOneLine) {
+                prefetcher.queueWord(getAddress(ids[index]));
+            } else {
+                prefetcher.queueRange(getAddress(ids[index]), recordBytes);
+            }
+        }
     }
 
     /** While this number is unchanged, every id that was valid still has an address. */
@@ -85,12 +109,12 @@ final class RecordPool {
 
     /** Returns a number above that of every page. */
     int getPageLimit() {
-        return addresses.length;
+        return handles.length;
     }
 
     /** Returns the number of used and free records of a page. */
     int getCapacity(int page) {
-        return addresses[page] == 0 ? 0 : page == FIRST_PAGE ? firstPageCapacity : recordsPerPage;
+        return pages[2 * page] == 0 ? 0 : page == FIRST_PAGE ? firstPageCapacity : recordsPerPage;
     }
 
     /** Returns whether {@code id} is a used or a free record, rather than part of a freed page. */
@@ -114,7 +138,7 @@ final class RecordPool {
             prefetcher.queueWord(getAddress(cachedIds[index]));
         }
         int page = lowestOpenPage;
-        if (count > 0 && page < addresses.length && usedCounts[page] < getCapacity(page)) {
+        if (count > 0 && page < handles.length && usedCounts[page] < getCapacity(page)) {
             boolean hasFreeList = freeListHeads[page] != NO_ID;
             int id = hasFreeList ? freeListHeads[page] : getFirstId(page) + usedCounts[page];
             int adjacentCount = hasFreeList ? 1 : Math.min(count, getCapacity(page) - usedCounts[page]);
@@ -135,7 +159,7 @@ final class RecordPool {
         updateExcessId();
         int page = fullPages.nextClearBit(lowestOpenPage);
         lowestOpenPage = page;
-        if (page >= addresses.length || usedCounts[page] == getCapacity(page)) {
+        if (page >= handles.length || usedCounts[page] == getCapacity(page)) {
             allocatePage(page);
         }
         int id = freeListHeads[page];
@@ -180,7 +204,7 @@ final class RecordPool {
         if (--usedCounts[page] == 0) {
             allocator.freeBlock(handles[page]);
             freedPageCount++;
-            addresses[page] = 0;
+            pages[2 * page] = 0;
             freeListHeads[page] = NO_ID;
         }
     }
@@ -190,8 +214,8 @@ final class RecordPool {
         if (page >>> (ID_BITS - INDEX_BITS) != 0) {
             throw new IllegalStateException("a key table cannot grow beyond recordCount=%s".formatted(recordCount));
         }
-        if (page >= addresses.length) {
-            addresses = Arrays.copyOf(addresses, 2 * page);
+        if (page >= handles.length) {
+            pages = Arrays.copyOf(pages, 4 * page);
             handles = Arrays.copyOf(handles, 2 * page);
             usedCounts = Arrays.copyOf(usedCounts, 2 * page);
             freeListHeads = Arrays.copyOf(freeListHeads, 2 * page);
@@ -205,10 +229,10 @@ final class RecordPool {
         long handle = allocator.allocateBlock(byteCount);
         RawMemory.zeroBytes(SlabAllocator.getAddress(handle), byteCount);
         if (usedBytes > 0) {
-            RawMemory.copyBytes(addresses[page], SlabAllocator.getAddress(handle), usedBytes);
+            RawMemory.copyBytes(pages[2 * page], SlabAllocator.getAddress(handle), usedBytes);
             allocator.freeBlock(handles[page]);
         }
         handles[page] = handle;
-        addresses[page] = SlabAllocator.getAddress(handle);
+        pages[2 * page] = SlabAllocator.getAddress(handle);
     }
 }

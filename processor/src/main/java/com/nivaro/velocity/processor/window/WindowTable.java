@@ -65,8 +65,9 @@ final class WindowTable implements AutoCloseable {
         for (int digitIndex = 0; digitIndex < DIGIT_COUNT; digitIndex++) {
             SlidingTotals totals = totalsByDigit[digitIndex];
             if (totals != null && totals.getLatestTime() > cutoff) {
-                TimeChecksums checksums = totals.getTimeChecksums(totals.moveEdge(cutoff, true));
-                checksum += checksums.getChecksum(column - firstColumn) << (digitIndex * codec.getDigitBits());
+
+                checksum +=
+                        totals.computeTimeChecksum(column - firstColumn, cutoff) << (digitIndex * codec.getDigitBits());
             }
         }
         return checksum;
@@ -181,7 +182,7 @@ final class WindowTable implements AutoCloseable {
         if (isSweepBehind || Math.abs(readCutoff - sweptReadCutoff) >= BATCH_MILLIS) {
             sweptReadCutoff = readCutoff;
             for (SlidingTotals totals : totalsByDigit) {
-                isBehind |= totals != null && totals.moveReadEdge(readCutoff);
+                isBehind |= totals != null && totals.prepareReads(readCutoff);
             }
         }
         isSweepBehind = isBehind;
@@ -243,11 +244,13 @@ final class WindowTable implements AutoCloseable {
         for (int digitIndex = 0; digitIndex < DIGIT_COUNT; digitIndex++) {
             SlidingTotals totals = totalsByDigit[digitIndex];
             if (totals != null && totals.getLatestTime() > cutoff) {
-                int totalsOffset = totals.moveEdge(cutoff, isLogCutoff);
+                if (isLogCutoff) {
+                    totals.moveLogEdge(cutoff);
+                }
                 int id = digitIndex == 0 && lowestId != RecordPool.NO_ID
                         ? lowestId
                         : totals.getKeys().findKey(key);
-                totals.sumTotals(id, totalsOffset, digitIndex * codec.getDigitBits(), result, 2 * firstColumn);
+                totals.sumTotals(id, cutoff, digitIndex * codec.getDigitBits(), result, 2 * firstColumn);
             }
         }
     }

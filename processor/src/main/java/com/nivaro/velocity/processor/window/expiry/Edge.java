@@ -6,10 +6,16 @@ import java.util.Arrays;
 
 /** A cursor in each {@link Run} of a queue. The entries before the cursors are those that the edge has passed. */
 final class Edge {
-    private static final long NO_TIME = Long.MIN_VALUE;
+    static final long NO_TIME = Long.MIN_VALUE;
+    static final int TOO_MANY_ENTRIES = -1;
+
+    private static final int MAX_LISTED_RUN_COUNT = 32;
+    private static final int MAX_SCANNED_BYTES = 2048 * Long.BYTES;
 
     /** By run, the time of the first word at or after the cursor. */
     private final TimeHeap nextTimes = new TimeHeap();
+
+    private final int[] listedRuns = new int[MAX_LISTED_RUN_COUNT];
 
     private long[] cursors = {0};
 
@@ -48,6 +54,50 @@ final class Edge {
         cursors = Arrays.copyOf(cursors, runCount);
         passedTimes = Arrays.copyOf(passedTimes, runCount);
         Arrays.fill(passedTimes, previousCount, runCount, NO_TIME);
+    }
+
+    /** Moves this edge to {@code other}, which has the same number of runs. */
+    void copyFrom(Edge other) {
+        nextTimes.copyFrom(other.nextTimes);
+        System.arraycopy(other.cursors, 0, cursors, 0, cursors.length);
+        System.arraycopy(other.passedTimes, 0, passedTimes, 0, passedTimes.length);
+        latestPassedTime = other.latestPassedTime;
+    }
+
+    /** Lists the runs that have entries through {@code cutoff} for {@link #getListedRun}. Returns their count, or -1 if there are many. */
+    int listRunsThrough(long cutoff) {
+        return nextTimes.listIdsThrough(cutoff, listedRuns);
+    }
+
+    int getListedRun(int index) {
+        return listedRuns[index];
+    }
+
+    /** See {@link ExpiryQueue#findEntries}. */
+    int findEntries(long cutoff, int shift, long prefix, long[] buffer) {
+        int runCount = listRunsThrough(cutoff);
+        long limit = Run.encodeMarker(cutoff) ^ Long.MIN_VALUE;
+        long scannedBytes = 0;
+        int count = 0;
+        for (int index = 0; index < runCount; index++) {
+            long start = cursors[listedRuns[index]];
+            long cursor = start;
+            // As unsigned numbers, entries are below all markers, so a marker needs no branch of its own.
+            for (long word = getLong(cursor); (word ^ Long.MIN_VALUE) <= limit; word = getLong(cursor)) {
+                if (word >>> shift == prefix) {
+                    if (count == buffer.length) {
+                        return TOO_MANY_ENTRIES;
+                    }
+                    buffer[count++] = word;
+                }
+                cursor += Long.BYTES;
+            }
+            scannedBytes += cursor - start;
+            if (scannedBytes > MAX_SCANNED_BYTES) {
+                return TOO_MANY_ENTRIES;
+            }
+        }
+        return runCount < 0 ? TOO_MANY_ENTRIES : count;
     }
 
     void addRun(int run, long address) {

@@ -12,8 +12,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Two {@link Edge}s move through the entries. The <i>log edge</i> removes those that it passes. The <i>read edge</i>
  * is never behind it, and can also move back. An entry that is added behind an edge has not been passed by it.
+ * While no entry lies between them, only the log edge is maintained.
  */
 public final class ExpiryQueue {
+    public static final int TOO_MANY_ENTRIES = Edge.TOO_MANY_ENTRIES;
+
     private static final int MIN_RUN_WORD_COUNT = 64;
 
     /** A small queue has about this many runs, so that its builders and its partly expired runs are small too. */
@@ -38,6 +41,10 @@ public final class ExpiryQueue {
     private long[] lastWords = {0};
     private long builderMinimumTime = TimeHeap.NEVER;
     private long entryCount;
+
+    /** The entries that only the read edge has passed. */
+    private long readEntryCount;
+
     private int runWordCount = MIN_RUN_WORD_COUNT;
 
     /** Whenever an edge writes entries to a buffer, {@code times} receives their times at the same indexes. */
@@ -70,37 +77,56 @@ public final class ExpiryQueue {
 
     /** Returns the earliest time that the read edge has not passed. */
     public long getNextReadTime() {
-        return Math.min(builderMinimumTime, readEdge.getNextTime());
+        return Math.min(builderMinimumTime, (isReadEdgeAhead() ? readEdge : logEdge).getNextTime());
     }
 
-    /** Returns a time after which the read edge has passed no entry. */
+    /** Returns a time after which no entry lies between the edges. */
     public long getPassedReadTime() {
-        return readEdge.getLatestPassedTime();
+        return isReadEdgeAhead() ? readEdge.getLatestPassedTime() : Edge.NO_TIME;
+    }
+
+    public boolean isReadEdgeAhead() {
+        return readEntryCount > 0;
+    }
+
+    /**
+     * Writes to {@code buffer} the entries from the log edge through {@code cutoff} whose bits from {@code shift} on are {@code
+     * prefix}. Returns their count, or {@link #TOO_MANY_ENTRIES} if it would have to read more than about 2,000.
+     */
+    public int findEntries(long cutoff, int shift, long prefix, long[] buffer) {
+        storeRunsThrough(cutoff);
+        return logEdge.findEntries(cutoff, shift, prefix, buffer);
     }
 
     /** Moves the read edge over the entries through {@code cutoff} that fit in {@code buffer}. Returns their count. */
     public int advanceReadEdge(long cutoff, long[] buffer, Prefetcher prefetcher) {
         storeRunsThrough(cutoff);
+        if (!isReadEdgeAhead()) {
+            readEdge.copyFrom(logEdge);
+        }
         int count = 0;
         while (count < buffer.length && readEdge.getNextTime() <= cutoff) {
             int run = readEdge.getNextRun();
             count = readEdge.passEntries(run, cutoff, buffer, times, count);
-            prefetcher.queueWord(Math.min(lastWords[run], readEdge.getCursor(run) + PREFETCHED_BYTES / 2));
-            prefetcher.queueWord(Math.min(lastWords[run], readEdge.getCursor(run) + PREFETCHED_BYTES));
+            prefetchRun(run, readEdge, prefetcher);
         }
+        readEntryCount += count;
         return count;
     }
 
     /** Moves the read edge back over the entries after {@code cutoff} that fit in {@code buffer}. Returns their count. */
     public int rewindReadEdge(long cutoff, long[] buffer) {
-        return readEdge.returnEntries(cutoff, logEdge, buffer, times);
+        int count = isReadEdgeAhead() ? readEdge.returnEntries(cutoff, logEdge, buffer, times) : 0;
+        readEntryCount -= count;
+        return count;
     }
 
     /**
-     * Removes the entries through {@code cutoff} that fit in {@code buffer}, and returns their count. The read edge must
-     * have passed every entry through {@code cutoff}.
+     * Removes the entries through {@code cutoff} that fit in {@code buffer}, and returns their count. If the read edge
+     * {@linkplain #isReadEdgeAhead is ahead}, it must have passed every entry through {@code cutoff}.
      */
     public int advanceLogEdge(long cutoff, long[] buffer) {
+        storeRunsThrough(cutoff);
         int count = 0;
         while (count < buffer.length && logEdge.getNextTime() <= cutoff) {
             int run = logEdge.getNextRun();
@@ -113,7 +139,22 @@ public final class ExpiryQueue {
             }
         }
         entryCount -= count;
+        readEntryCount -= isReadEdgeAhead() ? count : 0;
         return count;
+    }
+
+    /** Queues the next words of the runs that the log edge reaches by {@code cutoff}, so that their cache misses overlap. */
+    public void prefetchLogEdge(long cutoff, Prefetcher prefetcher) {
+        for (int index = logEdge.listRunsThrough(cutoff) - 1; index >= 0; index--) {
+            int run = logEdge.getListedRun(index);
+            prefetcher.queueWord(logEdge.getCursor(run));
+            prefetchRun(run, logEdge, prefetcher);
+        }
+    }
+
+    private void prefetchRun(int run, Edge edge, Prefetcher prefetcher) {
+        prefetcher.queueWord(Math.min(lastWords[run], edge.getCursor(run) + PREFETCHED_BYTES / 2));
+        prefetcher.queueWord(Math.min(lastWords[run], edge.getCursor(run) + PREFETCHED_BYTES));
     }
 
     private void storeRunsThrough(long cutoff) {
@@ -151,7 +192,9 @@ public final class ExpiryQueue {
         lastWords[run] = address + (wordCount - 1L) * Long.BYTES;
         builder.writeRun(address, wordCount, digitCounts);
         logEdge.addRun(run, address);
-        readEdge.addRun(run, address);
+        if (isReadEdgeAhead()) {
+            readEdge.addRun(run, address);
+        }
         runWordCount =
                 Math.clamp(Long.highestOneBit(entryCount / MIN_RUN_COUNT), MIN_RUN_WORD_COUNT, Run.MAX_WORD_COUNT);
     }

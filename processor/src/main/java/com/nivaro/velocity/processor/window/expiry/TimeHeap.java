@@ -18,6 +18,31 @@ final class TimeHeap {
         return ids[0];
     }
 
+    /** Writes the ids whose time is at most {@code cutoff} to {@code result}. Returns their count, or -1 if they may not fit. */
+    int listIdsThrough(long cutoff, int[] result) {
+        int count = times[0] <= cutoff ? 1 : 0;
+        result[0] = 0;
+        for (int index = 0; index < count; index++) {
+            if (count + 2 > result.length) {
+                return -1;
+            }
+            int position = result[index];
+            for (int child = 2 * position + 1; child <= 2 * position + 2 && child < times.length; child++) {
+                result[count] = child;
+                count += times[child] <= cutoff ? 1 : 0;
+            }
+            result[index] = ids[position];
+        }
+        return count;
+    }
+
+    /** {@code other} has the same size. */
+    void copyFrom(TimeHeap other) {
+        System.arraycopy(other.times, 0, times, 0, times.length);
+        System.arraycopy(other.ids, 0, ids, 0, ids.length);
+        System.arraycopy(other.positionById, 0, positionById, 0, positionById.length);
+    }
+
     /** Adds ids whose time is {@link #NEVER}. */
     void growTo(int size) {
         int previousSize = ids.length;
