@@ -18,6 +18,8 @@ import com.nivaro.velocity.processor.state.PartitionLineage;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.raft.RaftReplica;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -50,6 +52,9 @@ public final class Owner {
     private final SchemaUpdater schemaUpdater;
     private final Backfiller backfiller;
     private final Consumer<PendingWrite> writeQueue = this::addWrite;
+    /** The writes that wait for {@link #latchArrivals}. */
+    private final List<PendingWrite> arrivals = new ArrayList<>();
+
     private int pendingWeight;
     private long nextDigestNanos;
     private long nextPendingLogTimeNanos;
@@ -111,7 +116,10 @@ public final class Owner {
 
     void addWrite(PendingWrite write) {
         pendingWeight += write.weight;
-        latches.addWrite(write);
+        arrivals.add(write);
+        if (arrivals.size() == RecordLookups.PREFETCH_COUNT) {
+            latchArrivals();
+        }
     }
 
     /** Makes the next poll advance log time to cluster time, even if it has no other command. */
@@ -189,6 +197,7 @@ public final class Owner {
     public long poll(long nowNanos) {
         logBacklog.update(nowNanos);
         long deadline = isChangingSchema() ? Instants.NO_DEADLINE : backfiller.poll(writeQueue, nowNanos);
+        latchArrivals();
         deadline = Math.min(deadline, lookups.poll(nowNanos));
         return ((lookups.hasCompleted() && clock.isKnown()) || schemaUpdater.canPropose(pendingWeight > 0))
                         && raft.canPropose()
@@ -215,6 +224,7 @@ public final class Owner {
         proposer.forEachOpenWrite(redirection);
         lookups.forEachWrite(redirection);
         latches.forEachWaiter(redirection);
+        arrivals.forEach(redirection);
         budget.close();
     }
 
@@ -228,6 +238,7 @@ public final class Owner {
         String timeProblem = clock.findProblem(proposer.getLogTime());
         // A disputed time is a lower bound, so it still supports the events that are not ahead of it.
         long supportedTime = clock.isDisputed() ? clock.getTimeMillis() : PreparedWrite.ANY_TIME;
+        latchArrivals();
         for (PendingWrite write = lookups.pollCompleted(); write != null; write = lookups.pollCompleted()) {
             if (!write.tryStartWork(nowNanos)) {
                 refuseWrite(write, ErrorCode.OVERLOADED, PendingWrite.TIMED_OUT);
@@ -261,6 +272,7 @@ public final class Owner {
         if (successor != null) {
             completeWrites(write.latches, write.weight, write.budgetBytes);
             addWrite(new PendingWrite(write, successor));
+            latchArrivals();
         }
         return successor != null;
     }
@@ -273,8 +285,13 @@ public final class Owner {
     private void completeWrites(long[] heldLatches, int weight, long budgetBytes) {
         budget.addBytes(-budgetBytes);
         pendingWeight -= weight;
-        for (long latch : heldLatches) {
-            latches.releaseLatch(latch);
+        latches.releaseLatches(heldLatches);
+    }
+
+    private void latchArrivals() {
+        if (!arrivals.isEmpty()) {
+            latches.addWrites(arrivals);
+            arrivals.clear();
         }
     }
 }

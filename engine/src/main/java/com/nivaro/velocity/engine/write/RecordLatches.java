@@ -1,9 +1,9 @@
 package com.nivaro.velocity.engine.write;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
-import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -19,68 +19,57 @@ final class RecordLatches {
     private static final long SHARED = 1;
     private static final long EXCLUSIVE_WEIGHT = 1L << 32;
 
-    /** The table is checked for spare capacity after this many releases. */
-    private static final int COMPACTION_INTERVAL = 1 << 16;
-
-    private static final int MAX_SLOTS_PER_LATCH = 16;
-
     private final ToLongFunction<byte[]> hashFunction;
 
     /** The number of shared holders, plus {@link #EXCLUSIVE_WEIGHT} for an exclusive one. */
-    private final Long2LongHashMap weightByHash = new Long2LongHashMap(256, 0.4f, 0);
+    private final LatchWeights weights = new LatchWeights();
 
     private final Long2ObjectHashMap<ArrayDeque<PendingWrite>> waitersByHash = new Long2ObjectHashMap<>();
     private final Consumer<PendingWrite> acquireListener;
-    private int releaseCount;
-    private int peakLatchCount;
+
+    /** Keeps the compiler from removing loads that only fill the cache. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
 
     RecordLatches(ToLongFunction<byte[]> hashFunction, Consumer<PendingWrite> acquireListener) {
         this.hashFunction = hashFunction;
         this.acquireListener = acquireListener;
     }
 
-    /** Takes all latches of {@code write} at once, now or when they are free, and then calls the listener. */
-    void addWrite(PendingWrite write) {
-        int exclusiveCount = write.keys.length - write.snapshotCount;
-        for (int index = 0; index < write.keys.length; index++) {
-            write.latches[index] =
-                    (hashFunction.applyAsLong(write.keys[index]) & ~SHARED) | (index < exclusiveCount ? 0 : SHARED);
+    /** For each write in turn, takes all its latches at once, now or when they are free, and then calls the listener. */
+    void addWrites(List<PendingWrite> writes) {
+        long sink = 0;
+        for (PendingWrite write : writes) {
+            int exclusiveCount = write.keys.length - write.snapshotCount;
+            for (int index = 0; index < write.keys.length; index++) {
+                write.latches[index] =
+                        (hashFunction.applyAsLong(write.keys[index]) & ~SHARED) | (index < exclusiveCount ? 0 : SHARED);
+            }
         }
-        // A plain append has one exclusive latch, which one probe takes.
-        if (write.keys.length == 1
-                && exclusiveCount == 1
-                && weightByHash.putIfAbsent(write.latches[0] >>> 1, EXCLUSIVE_WEIGHT) == 0) {
-            acquireListener.accept(write);
-        } else {
+        for (PendingWrite write : writes) {
+            sink += write.latches.length == 0 ? 0 : weights.prefetchSlot(write.latches[0] >>> 1);
+        }
+        prefetchSink = sink;
+        for (PendingWrite write : writes) {
             acquireOrWait(write);
         }
     }
 
-    void releaseLatch(long latch) {
-        compactTableIfDue();
-        long hash = latch >>> 1;
-        long remainingWeight = weightByHash.remove(hash) - getWeight(latch);
-        if (remainingWeight > 0) {
-            weightByHash.put(hash, remainingWeight);
-        } else if (!waitersByHash.isEmpty()) {
-            resumeWaiters(hash);
+    void releaseLatches(long[] latches) {
+        long sink = 0;
+        for (long latch : latches) {
+            sink += weights.prefetchSlot(latch >>> 1);
+        }
+        prefetchSink = sink;
+        for (long latch : latches) {
+            if (weights.addWeight(latch >>> 1, -getWeight(latch)) == 0 && !waitersByHash.isEmpty()) {
+                resumeWaiters(latch >>> 1);
+            }
         }
     }
 
     void forEachWaiter(Consumer<PendingWrite> action) {
         waitersByHash.values().forEach(waiters -> waiters.forEach(action));
-    }
-
-    /** A table that has grown during an overload would miss the cache from then on. */
-    private void compactTableIfDue() {
-        peakLatchCount = Math.max(peakLatchCount, weightByHash.size());
-        if (++releaseCount == COMPACTION_INTERVAL) {
-            if (weightByHash.capacity() > MAX_SLOTS_PER_LATCH * peakLatchCount) {
-                weightByHash.compact();
-            }
-            releaseCount = 0;
-            peakLatchCount = 0;
-        }
     }
 
     private void acquireOrWait(PendingWrite write) {
@@ -93,17 +82,14 @@ final class RecordLatches {
             }
         }
         for (long latch : write.latches) {
-            long previousWeight = weightByHash.put(latch >>> 1, getWeight(latch));
-            if (previousWeight > 0) {
-                weightByHash.put(latch >>> 1, previousWeight + getWeight(latch));
-            }
+            weights.addWeight(latch >>> 1, getWeight(latch));
         }
         acquireListener.accept(write);
     }
 
     /** A shared latch is not joined ahead of a waiting write, which could otherwise wait for ever. */
     private boolean isAvailable(long latch) {
-        long weight = weightByHash.get(latch >>> 1);
+        long weight = weights.getWeight(latch >>> 1);
         return weight == 0
                 || ((latch & SHARED) != 0 && weight < EXCLUSIVE_WEIGHT && !waitersByHash.containsKey(latch >>> 1));
     }

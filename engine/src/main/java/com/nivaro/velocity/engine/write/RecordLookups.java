@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordLookups {
     /** This many writes are looked up together, so that their cache misses overlap. */
-    private static final int PREFETCH_COUNT = 64;
+    static final int PREFETCH_COUNT = 64;
 
     private final PartitionState state;
     private final PartitionStorage storage;

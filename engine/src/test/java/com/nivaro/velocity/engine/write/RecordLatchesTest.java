@@ -20,7 +20,7 @@ class RecordLatchesTest {
     @Test
     void grantsOneKeyInArrivalOrder() {
         List<PendingWrite> writes = List.of(createWrite(0, 1), createWrite(0, 1), createWrite(0, 1));
-        writes.forEach(latches::addWrite);
+        latches.addWrites(writes);
         for (PendingWrite write : writes) {
             assertThat(holders).containsExactly(write);
             releaseLatches(holders.removeFirst());
@@ -31,7 +31,7 @@ class RecordLatchesTest {
     @Test
     void sharesASnapshotKeyUntilAnExclusiveWriteWaits() {
         List<PendingWrite> writes = List.of(createWrite(1, 7), createWrite(1, 7), createWrite(0, 7), createWrite(1, 7));
-        writes.forEach(latches::addWrite);
+        latches.addWrites(writes);
         assertThat(holders).isEqualTo(writes.subList(0, 2));
         releaseLatches(holders.removeFirst());
         releaseLatches(holders.removeFirst());
@@ -48,9 +48,9 @@ class RecordLatchesTest {
         int releasedCount = 0;
         while (submittedCount < 40 || !holders.isEmpty()) {
             if (submittedCount < 40 && (holders.isEmpty() || random.nextInt(3) > 0)) {
-                latches.addWrite(createWrite(
+                latches.addWrites(List.of(createWrite(
                         random.nextInt(2),
-                        random.ints(0, 4).distinct().limit(random.nextInt(1, 3)).toArray()));
+                        random.ints(0, 4).distinct().limit(random.nextInt(1, 3)).toArray())));
                 submittedCount++;
             } else {
                 releaseLatches(holders.remove(random.nextInt(holders.size())));
@@ -70,7 +70,7 @@ class RecordLatchesTest {
     }
 
     private void releaseLatches(PendingWrite write) {
-        Arrays.stream(write.latches).forEach(latches::releaseLatch);
+        latches.releaseLatches(write.latches);
     }
 
     private static PendingWrite createWrite(int snapshotCount, int... keys) {

@@ -73,6 +73,11 @@ final class RecordIndex {
             tableCount = 1;
         }
         prefetchHashes(hashes, count);
+        long sink = 0;
+        for (int i = 0; i < count; i++) {
+            sink += getTable(getHash(hashes[i])).entryCount;
+        }
+        prefetchSink = sink;
         for (int i = 0; i < count; i++) {
             insertEntry((long) shortenHash(hashes[i]) << Integer.SIZE | Integer.toUnsignedLong(references[i]));
         }
