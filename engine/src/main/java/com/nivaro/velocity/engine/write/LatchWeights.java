@@ -45,7 +45,7 @@ final class LatchWeights {
     }
 
     private int getHomeIndex(long hash) {
-        return (int) hash << 1 & (slots.length - 1);
+        return ((int) hash << 1) & (slots.length - 1);
     }
 
     /** Returns the slot that has {@code hash}, or else the empty one that would get it. */

@@ -78,7 +78,8 @@ final class BenchmarkNode implements ShardHost, ClientSession, LogStorage {
                 defaults.outboxMemoryBytes(),
                 defaults.maxBackupEntryBytes(),
                 defaults.failureTimeoutNanos());
-        shard = new Shard(new ShardConfig(layout, nodeId, 0, 1, nodeId, RaftOptions.DEFAULTS, options), this, List.of());
+        shard = new Shard(
+                new ShardConfig(layout, nodeId, 0, 1, nodeId, RaftOptions.DEFAULTS, options), this, List.of());
         for (int partition = 0; partition < partitionCount; partition++) {
             PartitionState state = new PartitionState(schema, partition, partitionCount, nodeId, null);
             shard.addReplica(new RecoveredPartition(

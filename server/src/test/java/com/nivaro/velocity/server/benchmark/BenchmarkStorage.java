@@ -4,6 +4,7 @@ import com.nivaro.velocity.engine.host.FetchRequest;
 import com.nivaro.velocity.engine.host.PartitionStorage;
 import com.nivaro.velocity.engine.host.RestoredCheckpoint;
 import com.nivaro.velocity.processor.format.RecordScan;
+import com.nivaro.velocity.processor.format.StoredHistory;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.processor.state.ReplicaFlag;
 import com.nivaro.velocity.raft.log.LogPosition;
@@ -53,6 +54,11 @@ record BenchmarkStorage(PartitionStore store, BenchmarkNode node) implements Par
     @Override
     public void scanRecords(RecordScan scan, Consumer<Boolean> callback) {
         throw new UnsupportedOperationException("the benchmark has no backfill");
+    }
+
+    @Override
+    public void queryHistory(StoredHistory.Query query, Consumer<Boolean> callback) {
+        throw new UnsupportedOperationException("the benchmark lists no history");
     }
 
     @Override

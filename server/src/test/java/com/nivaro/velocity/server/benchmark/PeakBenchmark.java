@@ -25,7 +25,8 @@ import java.util.stream.Stream;
  * each node and their stores in virtual time. Each shard has the batches of one of twelve at 1,000,000 authorizations/s.
  *
  * <p>Arguments: a schema like {@code examples/payments.yaml}, an empty directory, the size of a checkpoint in MiB, and the
- * virtual seconds of the warm-up and of the measurement.  The warm-up needs at least 7.
+ * virtual seconds of the warm-up and of the measurement.   The warm-up needs at least 7.
+ * The system property {@code tickMicros} changes the interval of iterations.
  */
 final class PeakBenchmark {
     enum Stage {
@@ -37,10 +38,10 @@ final class PeakBenchmark {
 
     private static final int NODE_COUNT = 3;
     private static final int PARTITION_COUNT = 3;
-    private static final long TICK_NANOS = 750_000;
-    private static final int TICKS_PER_SECOND = 1333;
-    private static final int AUTHORIZATIONS_PER_TICK = 188;
-    private static final int LINK_TICKS = 2;
+    private static final long TICK_NANOS = 1000L * Integer.getInteger("tickMicros", 750);
+    private static final int TICKS_PER_SECOND = (int) (1_000_000_000 / TICK_NANOS);
+    private static final int AUTHORIZATIONS_PER_TICK = Math.ceilDiv(250_000, TICKS_PER_SECOND);
+    private static final int LINK_TICKS = (int) Math.ceilDiv(1_000_000, TICK_NANOS);
     private static final int ELECTION_SECONDS = 5;
 
     private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -49,8 +50,9 @@ final class PeakBenchmark {
     private final Map<Stage, Long> nanosByStage = new EnumMap<>(Stage.class);
 
     /** By tick, modulo the delay of a link, and by node. */
-    private final List<ByteWriter> peerInputs =
-            Stream.generate(ByteWriter::new).limit((LINK_TICKS + 1) * NODE_COUNT).toList();
+    private final List<ByteWriter> peerInputs = Stream.generate(ByteWriter::new)
+            .limit((LINK_TICKS + 1L) * NODE_COUNT)
+            .toList();
 
     private int tick;
     private long heapBytes;

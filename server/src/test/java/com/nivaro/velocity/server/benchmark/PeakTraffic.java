@@ -16,8 +16,8 @@ import java.util.UUID;
  */
 final class PeakTraffic {
     private static final int CARD_COUNT = 1_100_000;
- private static final int LASTING_EVENT_COUNT = 1_000_000;
- private static final long BACKDATING_MILLIS = 297_700;
+    private static final int LASTING_EVENT_COUNT = 1_000_000;
+    private static final long BACKDATING_MILLIS = 297_700;
     private static final int MERCHANT_COUNT = 500_000;
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
@@ -39,7 +39,7 @@ final class PeakTraffic {
     void writeRequests(long wallMillis) {
         long event = ++eventCount;
         long ageMillis = random.nextInt(random.nextInt(200) == 0 ? 2000 : 300);
-long time = wallMillis - ageMillis - (event < LASTING_EVENT_COUNT ? 0 : BACKDATING_MILLIS);
+        long time = wallMillis - ageMillis - (event < LASTING_EVENT_COUNT ? 0 : BACKDATING_MILLIS);
         ByteWriter append = beginRequest(FrameType.APPEND, loadCard(event));
         writeUuid(event, AppendBody.beginBody(append, 0, time, false, false));
         AppendBody.writeTime(writeKey(append), time);
@@ -88,14 +88,18 @@ long time = wallMillis - ageMillis - (event < LASTING_EVENT_COUNT ? 0 : BACKDATI
     /** Loads the card of an event, and returns its partition. */
     private int loadCard(long event) {
         key.clear();
-        long rank = event < LASTING_EVENT_COUNT ? event : drawRank(CARD_COUNT, new SplittableRandom(event * GOLDEN_RATIO >>> 1));
-writeUuid((1L << 50) + rank * 7919 % CARD_COUNT, key);
+        long rank = event < LASTING_EVENT_COUNT
+                ? event
+                : drawRank(CARD_COUNT, new SplittableRandom((event * GOLDEN_RATIO) >>> 1));
+        writeUuid((1L << 50) + rank * 7919 % CARD_COUNT, key);
         return findPartition(key);
     }
 
     private int loadMerchant() {
         key.clear();
-        long rank = random.nextInt(20) == 0 ? 0 : eventCount < LASTING_EVENT_COUNT ? eventCount % MERCHANT_COUNT : drawRank(MERCHANT_COUNT, random);
+        long rank = random.nextInt(20) == 0
+                ? 0
+                : eventCount < LASTING_EVENT_COUNT ? eventCount % MERCHANT_COUNT : drawRank(MERCHANT_COUNT, random);
         PackedText.write(key, Long.toString(100_000_000_000_000L + rank * 7919));
         return findPartition(key);
     }
