@@ -34,6 +34,15 @@ No other file needs a step, since readers accept every level.
 `ReleasedDataTest` expects the refusal, unchanged files and the recorded answers after the conversion, for 0.1.0 and 0.2.0. `StoredLevelsTest` covers a running peer, a repeated conversion and the next finalization.
 The simulator's scenarios that ran at levels 1 and 2 now run at levels 2 and 3, with the assertions of level 2 for both.
 
+Each guard was disabled to see its test fail:
+
+| Disabled | Result |
+|---|---|
+| The check of the stored level before a start | Four cases of `ReleasedDataTest` failed |
+| The check for a running peer | `StoredLevelsTest.convertsNothingWhileAnotherNodeRunsAtTheFirstLevel` failed |
+| The refusal of a backup at level 1 | `StoredLevelsTest` failed, because its nodes halted |
+| The required flags of a client | All five cases of `VersionCheckTest.refusesAClientWithoutTheRequiredFlags` failed |
+
 ## Cost
 
 A cluster of 0.2.0 needs either a step through 0.3.0 or an outage. The write path loses three checks of the level per entry.

@@ -8,6 +8,11 @@ One machine holds 80 GB for three replicas, so it cannot run the main job at its
 At that size, on 12 nodes per zone, where does an authorization's time go, which machines are last, and what do a restart, a lost zone and a rebuild cost?
 A test machine has 32 GiB of disk, so 12 nodes per zone is the smallest cluster that holds the state with its log and room for one copy.
 
+That run reached only 182 GB, and preceded the failure detector, the catch-up by records and the concurrent copies. Two questions remain that one machine cannot answer:
+
+- With 200 GB per zone, do checkpoints, a backup, an outage of a zone for 15 minutes, a rebuild and a rebalance keep the limit, and has ownership stopped moving without a fault? That state and one moved replica need 14 nodes per zone.
+- Does a power loss of three separate machines under load lose an acknowledged write, now that log and segment files are reused? That needs three nodes and a generator.
+
 ## Full size, before the speed work (`71a4b814`)
 
 36 nodes of 4 virtual CPUs and 16 GiB, six generators of 8, 48 partitions, a round trip of 3 ms between zones through tunnels, fsync, no TLS, `wal_size_limit: 2GiB`. One run.
