@@ -39,6 +39,11 @@ final class FakeNode {
     /** Whether a PING to the metadata group goes to the cluster's handler, instead of being answered. */
     volatile boolean scriptsConfirmations;
 
+    /** Whether the node closes each socket after its HELLO, and adds the shard index to {@link #refusedShardIndexes}. */
+    volatile boolean refusesHellos;
+
+    final BlockingQueue<Integer> refusedShardIndexes = new LinkedBlockingQueue<>();
+
     /** The instants of the CLOCK frames that clients have sent. */
     final BlockingQueue<Long> sendTimes = new LinkedBlockingQueue<>();
 
@@ -146,6 +151,10 @@ final class FakeNode {
                 FrameType type = FrameType.read(frame);
                 if (type == FrameType.HELLO) {
                     shardIndex = Hello.read(frame).shardIndex() % shardCount;
+                    if (refusesHellos) {
+                        refusedShardIndexes.add(shardIndex);
+                        return;
+                    }
                     sockets.add(socket);
                     if (listener.isClosed()) {
                         return;

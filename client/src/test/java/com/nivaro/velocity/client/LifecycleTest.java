@@ -12,6 +12,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -117,6 +118,25 @@ class LifecycleTest extends FakeClusterFixture {
         assertThat(retry.shardIndex()).isZero();
         retry.answerAppend(3);
         assertThat(future.get().position().offset()).isEqualTo(3);
+    }
+
+    @Test
+    void triesMostlyTheFirstShardOfAFailedNodeAndThenReconnectsAllShards() throws Exception {
+        cluster.handler = FakeRequest::answerAggregates;
+        ReadOptions pinned = ReadOptions.DEFAULTS.withPinnedNode(2).withTimeout(Duration.ofSeconds(10));
+        FakeNode node = cluster.getNode(2);
+        client.read(STREAM, "card", findCard(0), pinned);
+        client.read(STREAM, "card", findCard(5), pinned);
+        node.refusesHellos = true;
+        node.closeSockets();
+        int[] attemptCountByShard = new int[node.shardCount];
+        while (attemptCountByShard[0] < 20) {
+            attemptCountByShard[node.refusedShardIndexes.take()]++;
+        }
+        assertThat(attemptCountByShard[1]).isLessThan(12);
+
+        node.refusesHellos = false;
+        assertThat(client.read(STREAM, "card", findCard(5), pinned).nodeId()).isEqualTo(2);
     }
 
     @Test

@@ -59,7 +59,11 @@ public final class Connection {
     private static final int MAX_UNSENT_BYTES = 8 * 1024 * 1024;
     private static final long PING_REQUEST_ID = MIN_REQUEST_ID - 1;
     private static final byte[] EMPTY_BODY = {};
-    private static final Backoff RECONNECT_BACKOFF = new Backoff(4, 200);
+    private static final Backoff RECONNECT_BACKOFF = new Backoff(4, 100);
+
+    /** While a whole node is down, only the connection to its first shard tries often, and the others follow that. */
+    private static final Backoff DEFERRED_RECONNECT_BACKOFF = new Backoff(2_000, 2_000);
+
     private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
 
     private final ConnectionListener listener;
@@ -70,6 +74,7 @@ public final class Connection {
     private final int shardIndex;
     private final ByteWriter output = new ByteWriter(4096);
     private @Nullable Channel channel;
+    private @Nullable Future<?> deferredReconnection;
     private NodeClock nodeClock;
     private boolean ready;
     private boolean closed;
@@ -288,6 +293,14 @@ public final class Connection {
         replaceSocket(channel, reason);
     }
 
+    /** Ends the wait for the node's return, because another of its shards has answered. */
+    public void resumeReconnection() {
+        if (deferredReconnection != null && deferredReconnection.cancel(false)) {
+            eventLoop.execute(this::open);
+        }
+        deferredReconnection = null;
+    }
+
     public void close() {
         closed = true;
         replaceSocket(channel, "closed by the client");
@@ -311,7 +324,11 @@ public final class Connection {
             failedChannel.close();
         }
         if (!closed) {
-            eventLoop.schedule(this::open, RECONNECT_BACKOFF.computeDelayNanos(failureCount), TimeUnit.NANOSECONDS);
+            boolean isDeferred = shardIndex > 0 && hasFailed() && !listener.hasReadyConnection(nodeId);
+            Backoff backoff = isDeferred ? DEFERRED_RECONNECT_BACKOFF : RECONNECT_BACKOFF;
+            Future<?> reconnection =
+                    eventLoop.schedule(this::open, backoff.computeDelayNanos(failureCount), TimeUnit.NANOSECONDS);
+            deferredReconnection = isDeferred ? reconnection : null;
         }
         failureCount = Math.min(failureCount + 1, Short.MAX_VALUE);
         LOGGER.debug("no connection to shard {} of {}: {}", shardIndex, address, reason);

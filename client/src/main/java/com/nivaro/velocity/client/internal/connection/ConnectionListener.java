@@ -17,6 +17,8 @@ public interface ConnectionListener {
 
     void onReady(List<PartitionOwner> owners);
 
+    boolean hasReadyConnection(int nodeId);
+
     void onCredentialRefused(VelocityException refusal);
 
     /** {@code connection} has buffered output. */

@@ -246,7 +246,13 @@ public final class ConnectionPool implements ConnectionListener {
             return false;
         }
         updateLayout(cluster, welcome.layout());
+        getConnections(node.id()).forEach(Connection::resumeReconnection);
         return true;
+    }
+
+    @Override
+    public boolean hasReadyConnection(int nodeId) {
+        return getConnections(nodeId).stream().anyMatch(Connection::isReady);
     }
 
     /** Gives each of the {@code addressCount} addresses of a seed's name a connection, so that a silent one delays nothing. */
