@@ -93,6 +93,11 @@ A sender that has itself copied a checkpoint since then cannot confirm the base,
 
 A peer that replication has not named may hold a timeline that accepted data loss has given up. A voter that installed that checkpoint could lose entries that it has acknowledged since, so such a sender checks its epoch.
 
+## One budget per shard
+
+Each replica that was behind applied a step of 8 KiB or more, which grew with the time between its polls. Six replicas so drove each other to iterations of 50 to 90 ms, and a scorer's bytes cost several times as much as a payment's.
+The steps are now timed, and all replicas of a shard take turns within 1 ms per iteration. The budget grows to a quarter of the other work, which is stable up to a utilization of 80%. Half of it would diverge from 50% on.
+
 ## Interruptions, with real processes
 
 The replica has 4 partitions of 1 GB. Each is one run of `benchmarks/recovery`, and every answer was verified.

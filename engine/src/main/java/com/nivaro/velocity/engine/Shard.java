@@ -213,6 +213,7 @@ public final class Shard implements AutoCloseable {
         }
         long deadline = Math.min(nextMeasurementNanos, context.clockSampler().poll(replicas.getPartitions(), nowNanos));
         deadline = Math.min(deadline, features.beginPoll(nowNanos));
+        context.catchUpBudget().beginPoll(nowNanos);
         replicas.beginPolls(nowNanos);
         deadline = Math.min(deadline, heartbeats.sendHeartbeats(replicas.getPartitions(), nowNanos));
         host.flushReplication();

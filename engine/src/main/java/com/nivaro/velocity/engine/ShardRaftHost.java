@@ -74,6 +74,16 @@ abstract class ShardRaftHost implements RaftHost {
     }
 
     @Override
+    public boolean tryBeginCatchUpStep() {
+        return context.catchUpBudget().tryBeginStep(partition, context.host().getMonotonicNanos());
+    }
+
+    @Override
+    public void endCatchUpStep() {
+        context.catchUpBudget().endStep(context.host().getMonotonicNanos());
+    }
+
+    @Override
     public int getStallPercent() {
         return context.host().getStallPercent();
     }

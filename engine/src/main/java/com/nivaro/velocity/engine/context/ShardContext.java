@@ -26,6 +26,7 @@ public record ShardContext(
         TimelineIds timelineIds,
         AcceptedLossTracker lossTracker,
         PollSchedule pollSchedule,
+        CatchUpBudget catchUpBudget,
         EntryPacer entryPacer) {
 
     public ShardContext(
@@ -53,6 +54,7 @@ public record ShardContext(
                 new TimelineIds(),
                 new AcceptedLossTracker(),
                 new PollSchedule(config.layout().getPartitionCount()),
+                new CatchUpBudget(),
                 new EntryPacer());
     }
 

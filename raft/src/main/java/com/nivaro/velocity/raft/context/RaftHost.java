@@ -55,6 +55,13 @@ public interface RaftHost {
         return false;
     }
 
+    /** Returns whether this replica, which is far behind, may apply one more entry in this poll. {@link #endCatchUpStep} follows it. */
+    default boolean tryBeginCatchUpStep() {
+        return true;
+    }
+
+    default void endCatchUpStep() {}
+
     /** Returns the share of the last seconds in which this replica's thread was kept from running. */
     default int getStallPercent() {
         return 0;

@@ -40,12 +40,8 @@ public record RaftOptions(
      * @param backlogBytes unapplied entries at which a follower asks the owner to pause
      */
     public record SizeLimits(int batchBytes, int inFlightBytes, int applyBytes, int tailBytes, int backlogBytes) {
-        // A replica catches up in small steps, so that the other partitions of its shard and disk wait less.
+        /** A replica catches up in small steps, so that the other partitions of its disk wait less. */
         private static final int CATCH_UP_IN_FLIGHT_DIVISOR = 4;
-        private static final int CATCH_UP_APPLY_DIVISOR = 32;
-
-        /** Steps grow with the time between polls, which leaves the replica about a quarter of a busy shard. */
-        private static final int CATCH_UP_NANOS_PER_BYTE = 80;
 
         /** Returns these limits, lowered so that one replica's entries take about {@code memoryBytes} at most. */
         public SizeLimits fitToMemory(long memoryBytes) {
@@ -65,13 +61,6 @@ public record RaftOptions(
 
         public int getInFlightBytes(boolean isCatchingUp) {
             return isCatchingUp ? Math.ceilDiv(inFlightBytes, CATCH_UP_IN_FLIGHT_DIVISOR) : inFlightBytes;
-        }
-
-        public int getCatchUpApplyBytes(long pollIntervalNanos) {
-            return Math.clamp(
-                    pollIntervalNanos / CATCH_UP_NANOS_PER_BYTE,
-                    Math.ceilDiv(applyBytes, CATCH_UP_APPLY_DIVISOR),
-                    applyBytes);
         }
     }
 

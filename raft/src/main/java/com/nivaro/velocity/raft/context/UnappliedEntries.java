@@ -20,7 +20,6 @@ public final class UnappliedEntries {
     private boolean isReading;
     private int failureCount;
     private long nextReadNanos;
-    private long lastApplyNanos;
 
     public UnappliedEntries(ReplicaContext context) {
         this.context = context;
@@ -32,16 +31,14 @@ public final class UnappliedEntries {
         RaftOptions.SizeLimits limits = context.options.sizeLimits();
         boolean isCatchingUp = context.getOwnerNodeId() != context.nodeId
                 && context.rounds.getFreshInstantNanos() < context.nowNanos - context.options.electionTimeoutNanos();
-        long remainingBytes =
-                isCatchingUp ? limits.getCatchUpApplyBytes(context.nowNanos - lastApplyNanos) : limits.applyBytes();
-        lastApplyNanos = context.nowNanos;
+        long remainingBytes = limits.applyBytes();
         while (log.getAppliedIndex() < log.getCommitIndex()
                 && !context.checkpoints.isFetching()
                 && !isHeld
                 && !context.host.isStateMissing()
                 && !context.host.isApplyBlocked()
                 && tryLoadNext()) {
-            if (remainingBytes <= 0) {
+            if (remainingBytes <= 0 || (isCatchingUp && !context.host.tryBeginCatchUpStep())) {
                 context.requestPoll();
                 break;
             }
@@ -49,6 +46,9 @@ public final class UnappliedEntries {
             remainingBytes -= entry.payload().length;
             if (entry.payload()[0] == EntryType.COMMANDS) {
                 context.host.applyEntry(entry.index(), entry.epoch(), entry.payload(), PAYLOAD_HEADER_BYTES);
+            }
+            if (isCatchingUp) {
+                context.host.endCatchUpStep();
             }
         }
         log.trimTail(context.checkpoints.getPeerNeededIndex());
