@@ -103,6 +103,9 @@ The cache was made with `-XX:AOTCacheOutput` on a node that ran the warm-up, and
 
 In the 3 minutes after a warm-up, with four pauses and four disk stalls, the shards of two nodes had about 55 and 65 deoptimizations. A third, whose warm-up had failed halfway, had about 115.
 
+The first schema change of a process delayed requests by 70 to 150 ms. A recording showed 40 ms of CPU time in the iteration that applied it, partly for linking lambdas, and then about 80 deoptimizations in 2 s, on every node at once.
+The warm-up now adds an aggregate to every key, backfills it and drops it.
+
 ### Who gets one
 
 It costs about 20 s and 70 CPU seconds, so it is off where a peak is impossible: below 4 CPUs or 1 GiB of heap, without the optimizing compiler, and in local clusters that share their CPUs, which include those of the tests.

@@ -1,5 +1,11 @@
 package com.nivaro.velocity.server.warmup;
 
+import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
+import java.util.concurrent.CompletionException;
+import java.util.EnumSet;
+import com.nivaro.velocity.protocol.SchemaProgress;
+import com.nivaro.velocity.protocol.SchemaRisk;
+import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
@@ -51,6 +57,7 @@ final class FaultScript {
     /** Throws {@link TimeoutException} at the deadline. */
     void runFaults() throws IOException, InterruptedException, TimeoutException {
         waitUntilRecovered("the start");
+        changeSchema();
         cluster.getNode(1).pauseShards(LONG_PAUSE);
         Thread.sleep(LONG_PAUSE);
         waitUntilRecovered("a pause");
@@ -90,6 +97,34 @@ final class FaultScript {
             if (busyMillis < MAX_COMPILATION_SHARE * COMPILATION_SAMPLE_TIME.toMillis()) {
                 return;
             }
+            requireRemainingTime();
+        }
+    }
+
+    /** A first change would otherwise link its lambdas on the shards, and discard the compiled code of apply. */
+    private void changeSchema() throws InterruptedException, TimeoutException {
+        String text = waitForCall(cluster.getOperatorClient().getMetadataAsync())
+                .schemas()
+                .getLast()
+                .text();
+        try {
+            applySchema(1, ExtendedSchema.addAggregates(text));
+        } catch (CompletionException | YamlEngineException refusal) {
+            LOGGER.info("the schema cannot take more aggregates", refusal);
+            return;
+        }
+        waitUntilRecovered("a backfill");
+        applySchema(2, text);
+    }
+
+    private void applySchema(int baseVersion, String text) throws InterruptedException, TimeoutException {
+        VelocityClient client = cluster.getOperatorClient();
+        var command = new MetadataCommand.ApplySchema(
+                baseVersion, "warm-up", new SchemaSource(text, true), EnumSet.allOf(SchemaRisk.class));
+        waitForCall(client.submitMetadataCommandAsync(command, false));
+        while (!waitForCall(client.getSchemaProgressAsync()).stream()
+                .allMatch(progress -> progress.version() > baseVersion
+                        && progress.streams().stream().noneMatch(SchemaProgress.Stream::isBackfilling))) {
             requireRemainingTime();
         }
     }

@@ -31,7 +31,7 @@ class WarmUpTest {
 
         assertThat(config.dataDirectory().toFile().list()).containsExactly("warm-up.log");
         assertThat(Files.readString(config.dataDirectory().resolve("warm-up.log")))
-                .contains("has recovered from a rebuild", "received a checkpoint")
+                .contains("has recovered from a backfill", "has recovered from a rebuild", "received a checkpoint")
                 .doesNotContain("a synthetic request is invalid", "ERROR");
     }
 
