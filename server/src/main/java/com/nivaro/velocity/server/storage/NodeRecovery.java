@@ -1,5 +1,12 @@
 package com.nivaro.velocity.server.storage;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.engine.host.RestoredCheckpoint;
 import com.nivaro.velocity.processor.memory.NativeMemory;
 import com.nivaro.velocity.processor.schema.Schema;
@@ -32,6 +39,7 @@ import java.util.concurrent.Future;
 /** Opens a node's checkpoints and log, in parallel. */
 public final class NodeRecovery {
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeRecovery.class);
     private static final int DICTIONARY_BUDGET_DIVISOR = 5;
 
     /** Dictionaries are released once less than this fraction of {@code memory_budget} is free, so after the filters. */
@@ -88,7 +96,7 @@ public final class NodeRecovery {
         Future<WalScan> scan;
         try (ExecutorService thread = Executors.newSingleThreadExecutor(NodeThreads.createFactory("log-recovery"))) {
             scan = thread.submit(() -> WalScan.scanDirectory(createLogOptions(config, logDirectory), scannedPositions));
-            runInParallel(List.copyOf(checkpoints.partitions().values()), stored -> restoreState(stored, checkpoints));
+            restoreStates(checkpoints);
         }
         if (scan.state() == Future.State.SUCCESS) {
             reopenQuarantinedStores(storage, checkpoints, scan.resultNow());
@@ -135,6 +143,23 @@ public final class NodeRecovery {
             throws IOException {
         return new StoredPartition(
                 partition, config.layout().getPartitionCount(), schema, storage.openPartition(partition));
+    }
+
+    private static void restoreStates(Checkpoints checkpoints) throws IOException {
+        long startNanos = MonotonicClock.nanoTime();
+        long startBytes = NativeMemory.getAllocatedBytes();
+        var cpuNanos = new AtomicLong();
+        runInParallel(List.copyOf(checkpoints.partitions().values()), stored -> {
+            ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+            long startCpuNanos = threads.getCurrentThreadCpuTime();
+            restoreState(stored, checkpoints);
+            cpuNanos.addAndGet(threads.getCurrentThreadCpuTime() - startCpuNanos);
+        });
+        LOGGER.info(
+                "restored {} MiB of windows in {} ms, with {} ms of CPU time",
+                (NativeMemory.getAllocatedBytes() - startBytes) >> 20,
+                TimeUnit.NANOSECONDS.toMillis(MonotonicClock.nanoTime() - startNanos),
+                TimeUnit.NANOSECONDS.toMillis(cpuNanos.get()));
     }
 
     private static void restoreState(StoredPartition stored, Checkpoints checkpoints) throws IOException {

@@ -20,7 +20,8 @@ public final class StorageThreads implements AutoCloseable {
     /** {@link CheckpointTransfers} uses all of them only for copies that writes wait for. */
     private static final int FETCH_THREAD_COUNT = 8;
 
-    private static final int RESTORE_THREAD_COUNT = 4;
+    /** More threads than the shards leave CPUs would only slow the fetches, and delay the first replica. */
+    private static final int MIN_RESTORE_THREAD_COUNT = 2;
 
     /** One node can fetch at full concurrency, and another at the usual one, without waiting. */
     private static final int SEND_THREAD_COUNT = FETCH_THREAD_COUNT + CheckpointTransfers.MAX_PACED_FETCH_COUNT;
@@ -57,8 +58,10 @@ public final class StorageThreads implements AutoCloseable {
                 NodeThreads.createLowPriorityFactory("checkpoint"), CHECKPOINT_THREAD_COUNT, queueCapacity);
         fetchPool = NodeThreads.createPool(
                 NodeThreads.createLowPriorityFactory("fetch"), FETCH_THREAD_COUNT, queueCapacity);
+        int restoreThreadCount = Math.clamp(
+                Runtime.getRuntime().availableProcessors() - shardCount - 1L, MIN_RESTORE_THREAD_COUNT, FETCH_THREAD_COUNT);
         restorePool = NodeThreads.createPool(
-                NodeThreads.createLowPriorityFactory("restore"), RESTORE_THREAD_COUNT, queueCapacity);
+                NodeThreads.createLowPriorityFactory("restore"), restoreThreadCount, queueCapacity);
         sendPool =
                 NodeThreads.createPool(NodeThreads.createLowPriorityFactory("send"), SEND_THREAD_COUNT, queueCapacity);
         scanPool = NodeThreads.createPool(

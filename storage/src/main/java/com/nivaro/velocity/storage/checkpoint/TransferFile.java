@@ -43,17 +43,18 @@ public record TransferFile(String name, long byteCount) {
     /** Offers the hash of each block of {@code path} until the receiver lacks one, and then sends the rest. */
     public void sendContent(TransferStream stream, Path path, Pacer pacer) throws IOException {
         try (var content = new DirectInputStream(path)) {
+            byte[] block = stream.getBlockBuffer();
             boolean isPresent = true;
             for (long offset = 0; offset < byteCount; offset += TransferStream.BLOCK_BYTES) {
-                byte[] block = readBlock(content, offset);
+                int length = readBlock(content, offset, block);
                 if (isPresent) {
                     stream.sendMessage(
-                            new ByteWriter().writeLong(hashBlock(block)).toByteArray());
+                            new ByteWriter().writeLong(hashBlock(block, length)).toByteArray());
                     isPresent = stream.receivePresence();
                 }
                 if (!isPresent) {
-                    pacer.acquireBytes(block.length);
-                    stream.sendMessage(block);
+                    pacer.acquireBytes(length);
+                    stream.sendMessage(block, length);
                 }
             }
         }
@@ -64,12 +65,7 @@ public record TransferFile(String name, long byteCount) {
         long offset = skipPresentBlocks(stream, PrivateFiles.createFileIfAbsent(path));
         try (var content = new DirectOutputStream(path, offset, pacer)) {
             for (; offset < byteCount; offset += TransferStream.BLOCK_BYTES) {
-                byte[] block = stream.receiveMessage();
-                if (block.length != getBlockBytes(offset)) {
-                    throw new MalformedDataException("block of %s at offset=%s has %s bytes, expected %s"
-                            .formatted(name, offset, block.length, getBlockBytes(offset)));
-                }
-                content.write(block);
+                content.write(stream.receiveBlock(getBlockBytes(offset)), 0, getBlockBytes(offset));
             }
             finishOrDelete(content, path);
         }
@@ -79,8 +75,9 @@ public record TransferFile(String name, long byteCount) {
     void copyContent(Path source, Path target, Pacer pacer) throws IOException {
         try (var input = new DirectInputStream(source);
                 var output = new DirectOutputStream(PrivateFiles.createFileIfAbsent(target), 0, pacer)) {
+            byte[] block = new byte[getBlockBytes(0)];
             for (long offset = 0; offset < byteCount; offset += TransferStream.BLOCK_BYTES) {
-                output.write(readBlock(input, offset));
+                output.write(block, 0, readBlock(input, offset, block));
             }
             output.finishFile();
         }
@@ -102,13 +99,14 @@ public record TransferFile(String name, long byteCount) {
 
     /** Returns the length of the prefix of {@code content} that equals the sender's file. */
     private long skipPresentBlocks(TransferStream stream, Path path) throws IOException {
+        byte[] block = stream.getBlockBuffer();
         long offset = 0;
         boolean isPresent = true;
         try (var content = new DirectInputStream(path)) {
             while (isPresent && offset < byteCount) {
                 long hash = new ByteReader(stream.receiveMessage()).readLong();
                 long end = offset + getBlockBytes(offset);
-                isPresent = end <= content.getFileBytes() && hash == hashBlock(readBlock(content, offset));
+                isPresent = end <= content.getFileBytes() && hash == hashBlock(block, readBlock(content, offset, block));
                 stream.sendBoolean(isPresent);
                 offset = isPresent ? end : offset;
             }
@@ -126,16 +124,17 @@ public record TransferFile(String name, long byteCount) {
         return (int) Math.min(TransferStream.BLOCK_BYTES, byteCount - offset);
     }
 
-    private byte[] readBlock(InputStream content, long offset) throws IOException {
-        byte[] block = new byte[getBlockBytes(offset)];
-        if (content.readNBytes(block, 0, block.length) < block.length) {
+    /** Returns the length of the block at {@code offset}. */
+    private int readBlock(InputStream content, long offset, byte[] block) throws IOException {
+        int length = getBlockBytes(offset);
+        if (content.readNBytes(block, 0, length) < length) {
             throw new EOFException("%s is shorter than byteCount=%s".formatted(name, byteCount));
         }
-        return block;
+        return length;
     }
 
     /** Identifies a block well enough to skip it; the CRC that protects a message would not. */
-    private static long hashBlock(byte[] block) {
-        return Hashing.xxh3_64().hashBytesToLong(block);
+    private static long hashBlock(byte[] block, int length) {
+        return Hashing.xxh3_64().hashBytesToLong(block, 0, length);
     }
 }

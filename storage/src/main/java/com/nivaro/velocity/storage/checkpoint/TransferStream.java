@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.checkpoint;
 
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.Hashes;
@@ -26,20 +27,29 @@ public final class TransferStream {
 
     private final DataInputStream input;
     private final DataOutputStream output;
+    private byte[] blockBuffer = {};
 
     public TransferStream(InputStream input, OutputStream output) {
         this.input = new DataInputStream(new BufferedInputStream(input));
         this.output = new DataOutputStream(new BufferedOutputStream(output));
     }
 
-    static int computeChecksum(byte[] bytes) {
-        return Hashes.computeCrc32c(bytes, bytes.length);
+    /** Returns the buffer for one block of a file. An array per block would keep the garbage collector running. */
+    byte[] getBlockBuffer() {
+        if (blockBuffer.length == 0) {
+            blockBuffer = new byte[BLOCK_BYTES];
+        }
+        return blockBuffer;
     }
 
     public void sendMessage(byte[] message) throws IOException {
-        output.writeInt(message.length);
-        output.writeInt(computeChecksum(message));
-        output.write(message);
+        sendMessage(message, message.length);
+    }
+
+    void sendMessage(byte[] message, int length) throws IOException {
+        output.writeInt(length);
+        output.writeInt(Hashes.computeCrc32c(message, length));
+        output.write(message, 0, length);
         output.flush();
     }
 
@@ -75,10 +85,22 @@ public final class TransferStream {
         if (length < 1 || length > MAX_MESSAGE_BYTES) {
             throw new IOException("transfer message length=%s is outside 1 to %s".formatted(length, MAX_MESSAGE_BYTES));
         }
+        return receiveContent(new byte[length], length);
+    }
+
+    /** Returns the {@link #getBlockBuffer} with the next message, which must have {@code expectedLength} bytes. */
+    byte[] receiveBlock(int expectedLength) throws IOException {
+        int length = input.readInt();
+        if (length != expectedLength) {
+            throw new MalformedDataException("a block has length=%s, expected %s".formatted(length, expectedLength));
+        }
+        return receiveContent(getBlockBuffer(), length);
+    }
+
+    private byte[] receiveContent(byte[] message, int length) throws IOException {
         int checksum = input.readInt();
-        byte[] message = new byte[length];
-        input.readFully(message);
-        if (checksum != computeChecksum(message)) {
+        input.readFully(message, 0, length);
+        if (checksum != Hashes.computeCrc32c(message, length)) {
             throw new IOException("transfer message of length=%s fails its checksum".formatted(length));
         }
         return message;
