@@ -30,6 +30,7 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 | | When a node halts | [Halts](design/halts.md) |
 | Loss and restore | Backups and the scrub | [Backup](design/backup.md) |
 | | Copying what a replica has missed | [Catch-up](design/catch-up.md) |
+| | Snapshots that bound the replay | [The cost of a start](design/start.md) |
 | | The rates of copies, the scrub and backfills | [Adaptive rates](design/adaptive-rates.md) |
 | | Timelines, tokens and feed cursors | [Lineage](design/lineage.md) |
 | | Detecting a lost token or cursor position | [Epoch history](design/epoch-history.md) |

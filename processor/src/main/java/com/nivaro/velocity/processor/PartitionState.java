@@ -3,6 +3,7 @@ package com.nivaro.velocity.processor;
 import com.nivaro.velocity.processor.aggregate.AggregateMemory;
 import com.nivaro.velocity.processor.aggregate.RecentValues;
 import com.nivaro.velocity.processor.aggregate.WindowInputLog;
+import com.nivaro.velocity.processor.aggregate.WindowPart;
 import com.nivaro.velocity.processor.apply.AnswerSink;
 import com.nivaro.velocity.processor.apply.BackfillBatch;
 import com.nivaro.velocity.processor.apply.EntryApplier;
@@ -374,13 +375,18 @@ public final class PartitionState implements AutoCloseable {
     public CheckpointCut beginCheckpoint() {
         RecordGeneration records = components.records().freezeGeneration();
         components.windows().getRecentValues().sealBlock();
-        long windowExpiryTime = components.inputLog().getExpiryTime();
-        List<byte[]> windowChunks = components.inputLog().freezeChunks();
+        // The log has shown that feature level 3 is active.
+        boolean hasThirdLevel = getLineage().getEpochs().isRecording();
+        if (hasThirdLevel) {
+            components.inputLog().separateSecondaryKeys();
+        }
         return new CheckpointCut(
                 records,
-                // The log has shown that feature level 3 is active.
-                getLineage().getEpochs().isRecording() ? new PackedChunks(windowChunks) : windowChunks,
-                windowExpiryTime,
+                components.inputLog().freezeParts().stream()
+                        .map(part -> hasThirdLevel
+                                ? new WindowPart(new PackedChunks(part.chunks()), part.expiryTime())
+                                : part)
+                        .toList(),
                 components.windows().beginCheckpoint(getLogTime()),
                 metadata.captureState(components),
                 EventExpiry.create(components),

@@ -31,7 +31,7 @@ class WindowInputMemoryTest {
             long startHeapBytes = threads.getCurrentThreadAllocatedBytes();
             for (int index = 0; index < INPUT_COUNT; index++) {
                 if (index == INPUT_COUNT / 2) {
-                    components.inputLog().freezeChunks();
+                    components.inputLog().freezeParts();
                 }
                 components.inputLog().beginInputs(1, 0).writeBytes(input);
             }
@@ -56,7 +56,7 @@ class WindowInputMemoryTest {
                 components.inputLog().beginInputs(1, 0).writeBytes(input);
             }
             components.inputLog().flushInputs(0);
-            List<byte[]> chunks = components.inputLog().freezeChunks();
+            List<byte[]> chunks = components.inputLog().freezeParts().getFirst().chunks();
 
             ByteWriter actual = new ByteWriter();
             chunks.stream()

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.processor;
 
 import com.nivaro.velocity.processor.aggregate.EvaluationRules;
+import com.nivaro.velocity.processor.aggregate.WindowPart;
 import com.nivaro.velocity.processor.definition.DecisionTarget;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.memory.NativeMemory;
@@ -43,6 +44,12 @@ final class WindowStoreBenchmark {
 
     /** That of 2 million cards at 250,000 charges per second. */
     private static final double PEAK_CHARGE_INTERVAL_MILLIS = 8000;
+
+    /** That of 40 million cards at the same rate. */
+    private static final double NETWORK_CHARGE_INTERVAL_MILLIS = 160_000;
+
+    /** Keeps the steps of log time short at that rate. */
+    private static final int SMALL_ENTRY_CHARGES = 5;
 
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final List<String> COUNTRIES = List.of("US", "GB", "DE", "FR", "BR", "IN", "JP", "CA");
@@ -95,6 +102,7 @@ final class WindowStoreBenchmark {
         for (int round = 0; round < Integer.getInteger("starts", 3); round++) {
             benchmark.measureStart();
         }
+        benchmark.measureStartsAfterKills(Integer.getInteger("minutes", 0));
         for (int round = 0; round < Integer.getInteger("rounds", 6); round++) {
             benchmark.measurePeak();
         }
@@ -125,11 +133,29 @@ final class WindowStoreBenchmark {
 
     private void measureStart() {
         state.close();
+        state = measureRestore();
+    }
+
+    /** Applies the peak of a card network, and restores a second state from every seventh checkpoint, as after a kill. */
+    private void measureStartsAfterKills(int minuteCount) {
+        long countPerMinute = (long) (cardCount * 60_000L / NETWORK_CHARGE_INTERVAL_MILLIS);
+        for (int minute = 1; minute <= minuteCount; minute++) {
+            applyCharges(countPerMinute, NETWORK_CHARGE_INTERVAL_MILLIS, true, SMALL_ENTRY_CHARGES);
+            takeCheckpoint();
+            if (minute % 7 == 0) {
+                printCosts("minute " + minute, 7 * countPerMinute);
+                measureRestore().close();
+            }
+        }
+    }
+
+    private PartitionState measureRestore() {
+        long startBytes = NativeMemory.getAllocatedBytes();
         long startNanos = getCpuNanos();
-        state = new PartitionState(requests.schema(), 0, 1, random.nextLong(), checkpoint.metadata);
-        checkpoint.segments.forEach(segment -> segment.chunks.forEach(state::replayWindowChunk));
+        var restored = new PartitionState(requests.schema(), 0, 1, random.nextLong(), checkpoint.metadata);
+        checkpoint.segments.forEach(segment -> segment.chunks.forEach(restored::replayWindowChunk));
         double seconds = (double) (getCpuNanos() - startNanos) / 1e9;
-        long bytes = NativeMemory.getAllocatedBytes();
+        long bytes = NativeMemory.getAllocatedBytes() - startBytes;
         System.out.printf(
                 "start: %s MiB of files, %s MiB of memory, %s B per card, %.2f CPU s per GiB%n",
                 checkpoint.segments.stream()
@@ -140,6 +166,7 @@ final class WindowStoreBenchmark {
                 bytes >> 20,
                 bytes / cardCount,
                 seconds / ((double) bytes / (1 << 30)));
+        return restored;
     }
 
     private void measurePeak() {
@@ -180,11 +207,15 @@ final class WindowStoreBenchmark {
     }
 
     private void applyCharges(long count, double intervalMillis, boolean keepsValues) {
+        applyCharges(count, intervalMillis, keepsValues, CHARGES_PER_ENTRY);
+    }
+
+    private void applyCharges(long count, double intervalMillis, boolean keepsValues, int entryChargeCount) {
         long startTime = state.getLogTime();
-        for (long index = 0; index < count; index += CHARGES_PER_ENTRY) {
+        for (long index = 0; index < count; index += entryChargeCount) {
             long time = startTime + (long) ((double) index * intervalMillis / cardCount);
             ByteWriter entry = new ByteWriter(8192).writeLong(time);
-            for (int charge = 0; charge < CHARGES_PER_ENTRY; charge++) {
+            for (int charge = 0; charge < entryChargeCount; charge++) {
                 if (keepsValues && !requests.getStream().featureSets().isEmpty()) {
                     CommandType.KEEP_VALUES.writeCommand(new byte[0], 0, 0, entry);
                 }
@@ -253,9 +284,11 @@ final class WindowStoreBenchmark {
 
     private void takeCheckpoint() {
         CheckpointCut cut = state.beginCheckpoint();
-        List<byte[]> chunks = List.copyOf(cut.windowChunks());
-        writtenBytes += chunks.stream().mapToLong(chunk -> chunk.length).sum();
-        checkpoint.segments.add(new Segment(chunks, cut.windowExpiryTime()));
+        for (WindowPart part : cut.windowParts()) {
+            List<byte[]> chunks = List.copyOf(part.chunks());
+            writtenBytes += chunks.stream().mapToLong(chunk -> chunk.length).sum();
+            checkpoint.segments.add(new Segment(chunks, part.expiryTime()));
+        }
         checkpoint.segments.removeIf(segment -> cut.logTime() >= segment.expiryTime);
         checkpoint.metadata = cut.encodeMetadata();
         state.completeCheckpoint();

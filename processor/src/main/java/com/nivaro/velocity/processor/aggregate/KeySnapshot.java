@@ -24,6 +24,7 @@ final class KeySnapshot {
     private final KeyWindows windows;
     private final RecordStore records;
     private final boolean copiesRecords;
+    private final boolean isSecondary;
     private final RecordCursor recordCursor = new RecordCursor();
     private final List<AggregateTable> tables;
     private long number = CompleteSnapshot.NO_NUMBER;
@@ -35,6 +36,7 @@ final class KeySnapshot {
     KeySnapshot(KeyWindows windows, boolean copiesRecords) {
         this.windows = windows;
         this.copiesRecords = copiesRecords;
+        isSecondary = windows.getDefinition().isSecondary();
         records = windows.getColumns().getRecords();
         tables = windows.getColumns().getTables();
         tableCursor = new SnapshotCursor(tables.getFirst());
@@ -59,7 +61,7 @@ final class KeySnapshot {
             records.visitNextKeys(recordCursor, (key, _) -> writeColumns(key, logTime, buffer));
         }
         if (!buffer.isEmpty()) {
-            inputLog.addInput(buffer.getArray(), 0, buffer.getSize(), logTime + 1);
+            inputLog.addInputs(buffer, isSecondary, logTime + 1);
         }
         return 0;
     }
@@ -76,7 +78,9 @@ final class KeySnapshot {
         if (copiesRecords) {
             number = windows.getColumns().completeSnapshot.number + 1;
             inputLog.addChunk(
-                    beginChunk(WindowInputLog.SNAPSHOT_START_CHUNK, chunk).writeVarLong(number), logTime + 1);
+                    beginChunk(WindowInputLog.SNAPSHOT_START_CHUNK, chunk).writeVarLong(number),
+                    isSecondary,
+                    logTime + 1);
         }
     }
 
@@ -91,7 +95,7 @@ final class KeySnapshot {
         int headerBytes = beginChunk(WindowInputLog.RECORDS_CHUNK, chunk).getSize();
         new RecordSnapshots(records).writeRecords(recordCursor, logTime, RECORD_CHUNK_BYTES, chunk);
         if (chunk.getSize() > headerBytes) {
-            inputLog.addChunk(chunk, logTime + 1);
+            inputLog.addChunk(chunk, isSecondary, logTime + 1);
             inputLog.addReplayedBytes(chunk.getSize());
         }
     }

@@ -2,11 +2,9 @@ package com.nivaro.velocity.processor.aggregate;
 
 import com.nivaro.velocity.processor.format.FormatVersions;
 import com.nivaro.velocity.processor.format.StateDigest;
-import com.nivaro.velocity.processor.memory.NativeChunks;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the window inputs between two checkpoints, off the heap. A chunk is a {@code u8} format version and inputs in the format
@@ -28,50 +26,48 @@ public final class WindowInputLog implements AutoCloseable {
     public static final int PACKED_CHUNK = 7;
 
     public static final int VERSION = 3;
-    private static final byte[] CHUNK_HEADER = {VERSION};
 
     /** The format of release 0.1.0, which has no base times. */
     private static final int V010_VERSION = 2;
 
     private static final int MAX_BATCH_BYTES = 32 * 1024;
     private static final long NO_BASE_TIME = -1;
-    /** Below the size from which ZGC allocates on its shared medium pages. */
-    private static final int CHUNK_BYTES = 128 * 1024;
-
     private final StateDigest digest;
 
-    /** The applied inputs since the last {@link #flushInputs}. */
-    private final ByteWriter batch = new ByteWriter();
+    /** The primary and local keys, and the values for retries. */
+    private final WindowChunks ownChunks = new WindowChunks();
+
+    /** The secondary keys. Their exact windows would otherwise keep the far larger snapshots of the others on disk. */
+    private final WindowChunks secondaryChunks = new WindowChunks();
+
+    /** Has the last inputs. The digest gets all inputs in the order of their application. */
+    private WindowChunks lastChunks = ownChunks;
 
     private long batchBaseTime = NO_BASE_TIME;
-    private long batchExpiryTime;
-    private NativeChunks chunks = new NativeChunks();
-    private @Nullable NativeChunks frozenChunks;
     private long inputBytes;
     private long totalBytes;
 
     /** The part of {@link #totalBytes} that a complete snapshot pass has made obsolete. */
     private long supersededBytes;
 
-    private long expiryTime;
     private boolean isRewound;
+    private boolean separatesSecondaryKeys;
 
     public WindowInputLog(StateDigest digest) {
         this.digest = digest;
     }
 
-    /** Returns the writer to which the caller adds applied inputs, of which no window covers any from {@code inputExpiryTime}. */
+    /**
+     * Returns the writer to which the caller adds applied inputs of primary and local keys, of which no window covers any from
+     * {@code inputExpiryTime}.
+     */
     public ByteWriter beginInputs(long inputExpiryTime, long logTime) {
-        if (batch.getSize() >= MAX_BATCH_BYTES) {
-            flushInputs(logTime);
-        }
-        batchExpiryTime = Math.max(batchExpiryTime, inputExpiryTime);
-        return batch;
+        return beginBatch(ownChunks, inputExpiryTime, logTime);
     }
 
-    /** Like {@link #beginInputs}, for inputs whose times may be relative to {@code baseTime}. */
+    /** Like {@link #beginInputs}, for inputs of secondary keys, whose times may be relative to {@code baseTime}. */
     public ByteWriter beginRelativeInputs(long baseTime, long inputExpiryTime, long logTime) {
-        beginInputs(inputExpiryTime, logTime);
+        ByteWriter batch = beginBatch(selectChunks(true), inputExpiryTime, logTime);
         if (baseTime != batchBaseTime) {
             batchBaseTime = baseTime;
             batch.writeByte(BASE_TIME_MARK).writeVarLong(baseTime);
@@ -81,38 +77,30 @@ public final class WindowInputLog implements AutoCloseable {
 
     /** Adds the applied inputs to the digest and, unless all have expired, to the next checkpoint. */
     public void flushInputs(long logTime) {
-        if (batch.isEmpty()) {
+        if (getBatchBytes() == 0) {
             return;
         }
-        digest.addInputs(batch.getArray(), 0, batch.getSize());
-        if (batchExpiryTime > logTime) {
-            addInput(batch.getArray(), 0, batch.getSize(), batchExpiryTime);
-        }
-        batch.clear();
+        lastChunks.updateDigest(digest);
+        int keptBytes = ownChunks.flushBatch(logTime) + secondaryChunks.flushBatch(logTime);
+        inputBytes += keptBytes;
+        totalBytes += keptBytes;
         batchBaseTime = NO_BASE_TIME;
-        batchExpiryTime = 0;
     }
 
-    void addInput(byte[] array, int offset, int length, long inputExpiryTime) {
-        if (chunks.getOpenChunkBytes() + length > CHUNK_BYTES) {
-            chunks.endChunk();
-        }
-        if (chunks.getOpenChunkBytes() == 0) {
-            chunks.appendBytes(CHUNK_HEADER, 0, CHUNK_HEADER.length);
-        }
-        chunks.appendBytes(array, offset, length);
-        inputBytes += length;
-        totalBytes += length;
-        expiryTime = Math.max(expiryTime, inputExpiryTime);
+    void addInputs(ByteWriter inputs, boolean isSecondary, long inputExpiryTime) {
+        selectChunks(isSecondary).addInputs(inputs, inputExpiryTime);
+        inputBytes += inputs.getSize();
+        totalBytes += inputs.getSize();
     }
 
-    /** Adds a whole chunk that has no inputs. */
+    /** Adds a whole chunk that has no inputs, and is not of a secondary key. */
     void addChunk(ByteWriter chunk, long chunkExpiryTime) {
-        chunks.endChunk();
-        chunks.appendBytes(chunk.getArray(), 0, chunk.getSize());
-        chunks.endChunk();
+        addChunk(chunk, false, chunkExpiryTime);
+    }
+
+    void addChunk(ByteWriter chunk, boolean isSecondary, long chunkExpiryTime) {
+        selectChunks(isSecondary).addChunk(chunk, chunkExpiryTime);
         inputBytes += chunk.getSize();
-        expiryTime = Math.max(expiryTime, chunkExpiryTime);
     }
 
     public void recordRewind() {
@@ -150,27 +138,20 @@ public final class WindowInputLog implements AutoCloseable {
         return totalBytes;
     }
 
-    /** Returns the log time from which no window covers any of the collected inputs. */
-    public long getExpiryTime() {
-        return expiryTime;
+    /** Returns the collected inputs, which are valid until {@link #releaseFrozenChunks}, and starts again with none. */
+    public List<WindowPart> freezeParts() {
+        inputBytes = 0;
+        return List.of(freezePart(ownChunks), freezePart(secondaryChunks));
     }
 
-    /** Returns the collected inputs, which are valid until {@link #releaseFrozenChunks}, and starts again with none. */
-    public List<byte[]> freezeChunks() {
-        releaseFrozenChunks();
-        chunks.endChunk();
-        frozenChunks = chunks;
-        chunks = new NativeChunks();
-        inputBytes = 0;
-        expiryTime = 0;
-        return frozenChunks;
+    /** Gives the secondary keys a part of their own from now on. Call it between two entries, from feature level 3. */
+    public void separateSecondaryKeys() {
+        separatesSecondaryKeys = true;
     }
 
     public void releaseFrozenChunks() {
-        if (frozenChunks != null) {
-            frozenChunks.close();
-            frozenChunks = null;
-        }
+        ownChunks.releaseFrozenChunks();
+        secondaryChunks.releaseFrozenChunks();
     }
 
     /** Returns a reader of the inputs in {@code chunk}. */
@@ -181,7 +162,32 @@ public final class WindowInputLog implements AutoCloseable {
 
     @Override
     public void close() {
-        chunks.close();
-        releaseFrozenChunks();
+        ownChunks.close();
+        secondaryChunks.close();
+    }
+
+    private static WindowPart freezePart(WindowChunks part) {
+        long expiryTime = part.getExpiryTime();
+        return new WindowPart(part.freezeChunks(), expiryTime);
+    }
+
+    private ByteWriter beginBatch(WindowChunks part, long inputExpiryTime, long logTime) {
+        if (getBatchBytes() >= MAX_BATCH_BYTES) {
+            flushInputs(logTime);
+        }
+        if (!part.equals(lastChunks)) {
+            lastChunks.updateDigest(digest);
+            lastChunks = part;
+        }
+        part.extendBatchExpiry(inputExpiryTime);
+        return part.batch;
+    }
+
+    private WindowChunks selectChunks(boolean isSecondary) {
+        return isSecondary && separatesSecondaryKeys ? secondaryChunks : ownChunks;
+    }
+
+    private int getBatchBytes() {
+        return ownChunks.batch.getSize() + secondaryChunks.batch.getSize();
     }
 }

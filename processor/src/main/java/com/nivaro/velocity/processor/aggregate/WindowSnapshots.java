@@ -5,6 +5,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
@@ -25,6 +26,12 @@ public final class WindowSnapshots {
     private static final int INPUT_BYTES_PER_SNAPSHOT_BYTE = 2;
     /** A pass keeps this rate, as long as it writes at most {@link #MAX_SNAPSHOT_BYTES_PER_INPUT_BYTE}. */
     private static final int MIN_BYTES_PER_MILLISECOND = 256;
+
+    /**
+     * Within the same limit, a pass takes at most this long. A restart then replays about 8 minutes of inputs, which for a
+     * scorer's cards costs less than loading their records. See {@code journal/design/start.md}.
+     */
+    private static final long MAX_PASS_MILLIS = TimeUnit.MINUTES.toMillis(10);
 
     private static final int MAX_SNAPSHOT_BYTES_PER_INPUT_BYTE = 16;
 
@@ -56,6 +63,7 @@ public final class WindowSnapshots {
     private long passBytes;
 
     private long timedBytes;
+    private long bytesPerMillisecond;
     private long sliceLogTime;
 
     /** The number of key names whose snapshot {@linkplain CompleteSnapshot#isAhead is ahead}. */
@@ -150,8 +158,7 @@ public final class WindowSnapshots {
         if (logTime != sliceLogTime && !pendingKeys.isEmpty() && hasRecordFormats.getAsBoolean()) {
             timedBytes = Math.min(
                     timedBytes
-                            + MIN_BYTES_PER_MILLISECOND
-                                    * (long) Math.clamp(logTime - sliceLogTime, 0, MAX_TIME_STEP_MILLIS),
+                            + bytesPerMillisecond * (long) Math.clamp(logTime - sliceLogTime, 0, MAX_TIME_STEP_MILLIS),
                     MAX_SNAPSHOT_BYTES_PER_INPUT_BYTE * getPassInputBytes());
         }
         sliceLogTime = logTime;
@@ -178,8 +185,31 @@ public final class WindowSnapshots {
         passStartBytes = inputLog.getTotalBytes();
         passBytes = 0;
         timedBytes = 0;
+        bytesPerMillisecond = Math.max(MIN_BYTES_PER_MILLISECOND, computeTimedRate());
         streamKeysWithTables()
                 .forEach(windows -> pendingKeys.add(new KeySnapshot(windows, hasRecordFormats.getAsBoolean())));
+    }
+
+    /** A pass is slower if exact windows keep the files of most records for longer, which would then hold many copies. */
+    private long computeTimedRate() {
+        double totalBytes = 0;
+        double byteMillis = 0;
+        for (boolean isSecondary : List.of(false, true)) {
+            List<ColumnStore> stores = allWindows.stream()
+                    .filter(windows -> windows.getDefinition().isSecondary() == isSecondary)
+                    .map(KeyWindows::getColumns)
+                    .toList();
+            double recordBytes = (double) stores.stream()
+                    .mapToLong(store -> store.getRecords().getAllocatedBytes())
+                    .sum();
+            totalBytes += recordBytes;
+            byteMillis += recordBytes
+                    * stores.stream()
+                            .mapToDouble(store -> (double) store.getLongestReplayedMillis())
+                            .max()
+                            .orElse(0);
+        }
+        return (long) (totalBytes / Math.max((double) MAX_PASS_MILLIS, byteMillis / Math.max(1, totalBytes)));
     }
 
     private Stream<KeyWindows> streamKeysWithTables() {

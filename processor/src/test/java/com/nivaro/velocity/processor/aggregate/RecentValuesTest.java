@@ -55,7 +55,7 @@ class RecentValuesTest {
 
         recent.sealBlock();
         try (var restored = new RecentValues(inputLog)) {
-            inputLog.freezeChunks().forEach(chunk -> restored.restoreBlock(chunk, time));
+            inputLog.freezeParts().getFirst().chunks().forEach(chunk -> restored.restoreBlock(chunk, time));
             assertAnswers(restored);
         }
     }
@@ -70,7 +70,7 @@ class RecentValuesTest {
         assertThat(recent.sweep(endTime)).isFalse();
         assertThat(recent.tryOpenEvent(answers.getFirst().offset, endTime)).isFalse();
         assertThat(recent.tryOpenEvent(last.offset, endTime)).isTrue();
-        assertThat(inputLog.getExpiryTime()).isGreaterThan(endTime);
+        assertThat(inputLog.freezeParts().getFirst().expiryTime()).isGreaterThan(endTime);
 
         assertThat(recent.sweep(endTime + 1)).isFalse();
         assertThat(recent.tryOpenEvent(last.offset, endTime + 1)).isFalse();

@@ -9,6 +9,8 @@ import com.nivaro.velocity.processor.Requests;
 import com.nivaro.velocity.processor.TestReplica;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.CheckpointCut;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.ArrayList;
@@ -129,6 +131,42 @@ class WindowSnapshotsTest {
                         .isInstanceOf(MalformedDataException.class)
                         .hasMessageContaining("lack the snapshots");
             }
+        }
+    }
+
+    @Test
+    void keepsTheSnapshotsOfThePrimaryKeyApartFromTheExactWindowsOfASecondaryKey() {
+        var requests = new Requests(Schema.parse("""
+                streams:
+                  transactions:
+                    fields: {card: string, merchant: string}
+                    primary_key: card
+                    aggregates:
+                      card: {total: {function: count, window: lifetime}}
+                      merchant: {count_1h: {function: count, window: 1h}}
+                """, "two-keys.yaml"), 0);
+        try (TestReplica replica = new TestReplica(requests.schema(), 0, 1, 1)) {
+            long time = 1_000_000;
+            replica.activateThirdLevel(time);
+            replica.getState().beginCheckpoint();
+            replica.getState().completeCheckpoint();
+            replica.executeWrite(
+                    FrameType.APPEND, requests.encodeAppend("e", "c", null, Map.of("merchant", "m")), time);
+            PartitionState state = replica.getState();
+            ByteWriter batch = new ByteWriter();
+            state.writeDeltaBatch(0, 0, Integer.MAX_VALUE, batch);
+            ByteWriter entry = new ByteWriter().writeLong(time);
+            state.writeDeliverCommand(new ByteReader(batch.toByteArray()), entry);
+            state.applyEntry(state.getEpoch(), entry.toByteArray(), 0, null);
+            state.requestWindowSnapshot();
+            state.sweep();
+
+            List<WindowPart> parts = state.beginCheckpoint().windowParts();
+
+            assertThat(parts.getFirst().chunks()).anyMatch(chunk -> chunk[0] == WindowInputLog.RECORDS_CHUNK);
+            assertThat(parts.getFirst().expiryTime()).isEqualTo(time + 1);
+            assertThat(parts.getLast().chunks()).hasSize(1);
+            assertThat(parts.getLast().expiryTime()).isGreaterThanOrEqualTo(time + 3_600_000);
         }
     }
 

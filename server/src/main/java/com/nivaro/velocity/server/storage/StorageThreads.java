@@ -59,7 +59,9 @@ public final class StorageThreads implements AutoCloseable {
         fetchPool = NodeThreads.createPool(
                 NodeThreads.createLowPriorityFactory("fetch"), FETCH_THREAD_COUNT, queueCapacity);
         int restoreThreadCount = Math.clamp(
-                Runtime.getRuntime().availableProcessors() - shardCount - 1L, MIN_RESTORE_THREAD_COUNT, FETCH_THREAD_COUNT);
+                Runtime.getRuntime().availableProcessors() - shardCount - 1L,
+                MIN_RESTORE_THREAD_COUNT,
+                FETCH_THREAD_COUNT);
         restorePool = NodeThreads.createPool(
                 NodeThreads.createLowPriorityFactory("restore"), restoreThreadCount, queueCapacity);
         sendPool =

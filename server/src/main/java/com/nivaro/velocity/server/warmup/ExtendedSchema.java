@@ -24,7 +24,8 @@ final class ExtendedSchema {
                         .setMaxAliasesForCollections(Integer.MAX_VALUE)
                         .build())
                 .loadFromString(schemaText);
-        Object extended = replaceValue(schema, "streams", streams -> replaceValues(streams, ExtendedSchema::extendStream));
+        Object extended =
+                replaceValue(schema, "streams", streams -> replaceValues(streams, ExtendedSchema::extendStream));
         return new Dump(DumpSettings.builder().setDereferenceAliases(true).build()).dumpToString(extended);
     }
 

@@ -1,28 +1,28 @@
 package com.nivaro.velocity.server.warmup;
 
-import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
-import java.util.concurrent.CompletionException;
-import java.util.EnumSet;
-import com.nivaro.velocity.protocol.SchemaProgress;
-import com.nivaro.velocity.protocol.SchemaRisk;
-import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.MonotonicClock;
+import com.nivaro.velocity.protocol.SchemaProgress;
+import com.nivaro.velocity.protocol.SchemaRisk;
+import com.nivaro.velocity.protocol.SchemaSource;
 import java.io.IOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
 
 /**
  * Takes a {@link TemporaryCluster} through what a real one meets rarely. The JIT compiles a branch that has never run as

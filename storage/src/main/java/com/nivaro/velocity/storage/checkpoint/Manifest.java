@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * The root of a partition's durable state. Replacing this file commits a checkpoint, a merge or a transfer.
  *
  * @param storeNumber names the directory that holds all other files
- * @param sequence the number of checkpoints so far; each one names its window segment after it
+ * @param sequence rises with each checkpoint, and is at least that of every window segment so far
  */
 public record Manifest(
         int partition,

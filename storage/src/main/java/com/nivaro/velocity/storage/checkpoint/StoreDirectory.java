@@ -33,15 +33,17 @@ record StoreDirectory(Path path, HistoryStore history) implements AutoCloseable 
         return new WindowFiles(path);
     }
 
-    /** Writes the window segment of a checkpoint, and returns a manifest that lacks only its records. */
+    /** Writes the window segments of a checkpoint, and returns a manifest that lacks only its records. */
     Manifest prepareWindows(Manifest previous, RecoveryPoint point, CheckpointCut cut, Pacer pacer) throws IOException {
         long sequence = previous.sequence() + 1;
-        List<WindowSegment> segments =
-                getWindowFiles().writeSegment(previous.windowSegments(), sequence, cut, history.getSpareFiles(), pacer);
+        List<WindowSegment> segments = getWindowFiles()
+                .writeSegments(previous.windowSegments(), sequence, cut, history.getSpareFiles(), pacer);
         return new Manifest(
                 previous.partition(),
                 previous.storeNumber(),
-                sequence,
+                segments.isEmpty()
+                        ? sequence
+                        : Math.max(sequence, segments.getLast().sequence()),
                 segments,
                 previous.history(),
                 new StoredCheckpoint(point, cut.encodeMetadata()));

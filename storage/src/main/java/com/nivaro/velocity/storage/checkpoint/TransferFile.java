@@ -106,7 +106,8 @@ public record TransferFile(String name, long byteCount) {
             while (isPresent && offset < byteCount) {
                 long hash = new ByteReader(stream.receiveMessage()).readLong();
                 long end = offset + getBlockBytes(offset);
-                isPresent = end <= content.getFileBytes() && hash == hashBlock(block, readBlock(content, offset, block));
+                isPresent =
+                        end <= content.getFileBytes() && hash == hashBlock(block, readBlock(content, offset, block));
                 stream.sendBoolean(isPresent);
                 offset = isPresent ? end : offset;
             }

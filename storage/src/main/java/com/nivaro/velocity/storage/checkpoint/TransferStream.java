@@ -1,9 +1,9 @@
 package com.nivaro.velocity.storage.checkpoint;
 
-import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.Hashes;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.BufferedInputStream;

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.checkpoint;
 
+import com.nivaro.velocity.processor.aggregate.WindowPart;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.storage.checkpoint.Manifest.WindowSegment;
 import com.nivaro.velocity.storage.file.ChunkFile;
@@ -12,22 +13,28 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** The window segments in a store's {@code directory}. Each holds the window inputs of one checkpoint, until they have all expired. */
+/** The window segments in a store's {@code directory}. Each holds one {@link WindowPart} of a checkpoint, until they have all expired. */
 record WindowFiles(Path directory) {
-    /** Writes the inputs of {@code cut} as the segment {@code sequence}, and returns the segments that have not expired. */
-    List<WindowSegment> writeSegment(
-            List<WindowSegment> previous, long sequence, CheckpointCut cut, SpareFiles spareFiles, Pacer pacer)
+    /** Writes the parts of {@code cut} as segments from {@code firstSequence} on, and returns the segments that have not expired. */
+    List<WindowSegment> writeSegments(
+            List<WindowSegment> previous, long firstSequence, CheckpointCut cut, SpareFiles spareFiles, Pacer pacer)
             throws IOException {
+        List<WindowPart> parts = cut.windowParts().stream()
+                .filter(part -> !part.chunks().isEmpty() && cut.logTime() < part.expiryTime())
+                .toList();
         List<WindowSegment> segments = new ArrayList<>(previous);
-        segments.removeIf(segment -> cut.logTime() >= segment.expiryTime());
-        if (!cut.windowChunks().isEmpty() && cut.logTime() < cut.windowExpiryTime()) {
+        long sequence = firstSequence;
+        for (WindowPart part : parts) {
             Path file = directory.resolve(WindowSegment.formatFileName(sequence));
             Files.deleteIfExists(file);
+            // The previous checkpoint has probably had the same parts.
+            int previousIndex = segments.size() - parts.size();
             spareFiles.supplyFile(
-                    file, previous.isEmpty() ? 0 : previous.getLast().byteCount());
-            ChunkFile.overwriteChunks(file, cut.windowChunks(), pacer);
-            segments.add(new WindowSegment(sequence, cut.windowExpiryTime(), Files.size(file)));
+                    file, previousIndex < 0 ? 0 : segments.get(previousIndex).byteCount());
+            ChunkFile.overwriteChunks(file, part.chunks(), pacer);
+            segments.add(new WindowSegment(sequence++, part.expiryTime(), Files.size(file)));
         }
+        segments.removeIf(segment -> cut.logTime() >= segment.expiryTime());
         return segments;
     }
 

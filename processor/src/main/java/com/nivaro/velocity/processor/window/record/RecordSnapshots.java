@@ -17,7 +17,7 @@ import java.util.Objects;
  * pass over the tables must follow the one over the records.
  */
 public final class RecordSnapshots {
-    private static final int GROUP_SIZE = WindowStore.MAX_PREFETCH_COUNT;
+    private static final int GROUP_SIZE = WindowStore.MAX_PREFETCH_COUNT / 2;
 
     /** Four fields, each with its length. */
     private static final int MAX_KEY_BYTES = 4 * (Limits.MAX_KEY_BYTES + 2);
@@ -47,7 +47,8 @@ public final class RecordSnapshots {
     public void restoreRecords(ByteReader snapshot, long logTime) {
         WindowKey[] keys = new WindowKey[GROUP_SIZE];
         Arrays.setAll(keys, _ -> new WindowKey());
-        int[] hashes = new int[GROUP_SIZE];
+        WindowKey[] prefixes = new WindowKey[GROUP_SIZE];
+        Arrays.setAll(prefixes, _ -> new WindowKey());
         int[] contentOffsets = new int[GROUP_SIZE];
         int[] contentLengths = new int[GROUP_SIZE];
         byte[] array = snapshot.getArray();
@@ -58,17 +59,19 @@ public final class RecordSnapshots {
                 for (; count < GROUP_SIZE && snapshot.hasRemaining(); count++) {
                     int keyLength = readLength(snapshot, MAX_KEY_BYTES);
                     int keyOffset = snapshot.skipBytes(keyLength);
-                    hashes[count] = keys[count]
-                            .wrap(store.windowStore.hashKey(array, keyOffset, keyLength), array, keyOffset, keyLength)
-                            .getHash();
+                    keys[count].wrap(
+                            store.windowStore.hashKey(array, keyOffset, keyLength), array, keyOffset, keyLength);
                     contentLengths[count] = readLength(snapshot, RecordTable.MAX_RECORD_BYTES - 2 * MAX_KEY_BYTES);
                     contentOffsets[count] = snapshot.skipBytes(contentLengths[count]);
                 }
-                store.table.prefetchRecords(hashes, count, store.prefetcher, hashes);
-                store.table.prefetchPrefixes(keys, count, hashes, store.prefetcher);
+                store.table.prefetchInsertions(keys, prefixes, count, store.prefetcher);
                 for (int index = 0; index < count; index++) {
-                    copy.openCopy(array, contentOffsets[index], contentLengths[index]);
-                    restoreRecord(keys[index], copy, copiedRows, logTime);
+                    if (record.tryOpenKey(keys[index])) {
+                        copy.openCopy(array, contentOffsets[index], contentLengths[index]);
+                        overrideRecord(keys[index], copy, copiedRows, logTime);
+                    } else {
+                        insertRecord(keys[index], prefixes[index], array, contentOffsets[index], contentLengths[index]);
+                    }
                 }
             }
         }
@@ -96,11 +99,17 @@ public final class RecordSnapshots {
         record.storeChanges();
     }
 
-    private void restoreRecord(WindowKey key, OpenRecord copy, Rows copiedRows, long logTime) {
-        boolean hasSpilledSection = validateSections(copy, copiedRows);
-        record.openOrCreateKey(key);
+    /** An invalid record fails the whole restore, so it may be in the table meanwhile. */
+    private void insertRecord(WindowKey key, WindowKey prefix, byte[] content, int offset, int length) {
+        record.openId(key.getHash(), store.table.insertRecord(key, prefix, content, offset, length));
+        record.setHasSpilledSection(validateSections(record, rows, true));
+        record.storeChanges();
+    }
+
+    private void overrideRecord(WindowKey key, OpenRecord copy, Rows copiedRows, long logTime) {
+        boolean hasSpilledSection = validateSections(copy, copiedRows, false);
         int previousLength = record.getLength() - record.getContentOffset();
-        if (previousLength > 0 && (hasSpilledSection || record.hasSpilledSection())) {
+        if (hasSpilledSection || record.hasSpilledSection()) {
             mergeSections(key, copy, copiedRows, logTime);
         } else {
             countStoredBytes(-1);
@@ -117,7 +126,7 @@ public final class RecordSnapshots {
     }
 
     /** Returns whether any section is spilled. */
-    private boolean validateSections(OpenRecord copy, Rows copiedRows) {
+    private boolean validateSections(OpenRecord copy, Rows copiedRows, boolean countsStoredBytes) {
         boolean hasSpilledSection = false;
         int previousId = -1;
         for (int offset = copy.getContentOffset(); offset < copy.getLength(); offset = copiedRows.getEndOffset()) {
@@ -128,10 +137,14 @@ public final class RecordSnapshots {
             if (section != null && hasHeader) {
                 copiedRows.openSection(section, offset);
             }
-            if (!hasHeader || !copiedRows.hasValidWidths() || copiedRows.getLength() > remainingBytes) {
+            if (section == null
+                    || !hasHeader
+                    || !copiedRows.hasValidWidths()
+                    || copiedRows.getLength() > remainingBytes) {
                 throw new MalformedDataException("window record has an invalid section with id=%s".formatted(id));
             }
             hasSpilledSection |= copiedRows.isSpilled();
+            section.storedBytes += countsStoredBytes ? copiedRows.getLength() : 0;
             previousId = id;
         }
         return hasSpilledSection;

@@ -47,7 +47,7 @@ final class RecordTable implements AutoCloseable {
     private final WindowStore hasher;
     private final int prefixFieldCount;
     private final KeyIndex prefixIndex;
-    private final WindowKey prefix = new WindowKey();
+    private final WindowKey prefixBuffer = new WindowKey();
     private final ByteWriter prefixBytes = new ByteWriter();
     private final ByteReader reader = new ByteReader();
     private final long[] prefetchedAddresses = new long[WindowStore.MAX_PREFETCH_COUNT];
@@ -101,13 +101,16 @@ final class RecordTable implements AutoCloseable {
 
     /** Writes the key of a new record, and returns the offset of its content. {@link #releaseKey} reverses it. */
     int storeKey(long record, WindowKey key) {
+        return storeKey(record, key, prefixFieldCount == 0 ? prefixBuffer : loadPrefix(key, prefixBuffer));
+    }
+
+    private int storeKey(long record, WindowKey key, WindowKey prefix) {
         if (prefixFieldCount == 0) {
             RawMemory.putBytes(record + KEY_OFFSET, key.getArray(), key.getOffset(), key.getLength());
             return KEY_OFFSET + key.getLength();
         }
-        loadPrefix(key);
         int suffixLength = key.getLength() - prefix.getLength();
-        putInt(record + KEY_OFFSET, acquirePrefix());
+        putInt(record + KEY_OFFSET, acquirePrefix(prefix));
         RawMemory.putBytes(
                 record + KEY_OFFSET + Integer.BYTES,
                 key.getArray(),
@@ -170,23 +173,43 @@ final class RecordTable implements AutoCloseable {
         return spilledCount;
     }
 
-    /** Loads the prefixes of keys that are about to be inserted into the cache. It overwrites {@code hashes}. */
-    void prefetchPrefixes(WindowKey[] keys, int keyCount, int[] hashes, Prefetcher prefetcher) {
-        if (prefixFieldCount == 0) {
-            return;
-        }
+    /** Loads what inserting or replacing these keys needs into the cache, and fills {@code prefixes} for {@link #insertRecord}. */
+    void prefetchInsertions(WindowKey[] keys, WindowKey[] prefixes, int keyCount, Prefetcher prefetcher) {
         for (int position = 0; position < keyCount; position++) {
-            hashes[position] = loadPrefix(keys[position]).getHash();
-            prefixIndex.prefetchBucket(hashes[position], prefetcher);
-        }
-        prefetcher.drainQueue();
-        for (int position = 0; position < keyCount; position++) {
-            int id = prefixIndex.findKey(hashes[position], null);
-            if (id != NO_ID) {
-                prefetcher.queueWord(getAddress(id));
+            index.prefetchBucket(keys[position].getHash(), prefetcher);
+            if (prefixFieldCount > 0) {
+                prefixIndex.prefetchBucket(
+                        loadPrefix(keys[position], prefixes[position]).getHash(), prefetcher);
             }
         }
         prefetcher.drainQueue();
+        for (int position = 0; position < keyCount; position++) {
+            queueHeader(index.findKey(keys[position].getHash(), null), prefetcher);
+            prefetchedAddresses[position] = prefixFieldCount == 0
+                    ? 0
+                    : queueHeader(prefixIndex.findKey(prefixes[position].getHash(), null), prefetcher);
+        }
+        prefetcher.drainQueue();
+        for (int position = 0; position < keyCount; position++) {
+            long prefixRecord = prefetchedAddresses[position];
+            if (prefixRecord != 0) {
+                prefetcher.queueWord(prefixRecord + getContentOffset(prefixRecord));
+            }
+        }
+        prefetcher.drainQueue();
+    }
+
+    /** Adds the record of an absent key without a spilled section, and returns its id. */
+    int insertRecord(WindowKey key, WindowKey keyPrefix, byte[] content, int offset, int length) {
+        int contentOffset =
+                KEY_OFFSET + key.getLength() + (prefixFieldCount == 0 ? 0 : Integer.BYTES - keyPrefix.getLength());
+        int id = allocateRecord(computeBlockBytes(contentOffset + length, contentOffset));
+        long record = getAddress(id);
+        setHeader(record, contentOffset + length, contentOffset, false);
+        storeKey(record, key, keyPrefix);
+        RawMemory.putBytes(record + contentOffset, content, offset, length);
+        index.insertId(key.getHash(), id);
+        return id;
     }
 
     @Override
@@ -205,7 +228,16 @@ final class RecordTable implements AutoCloseable {
         }
     }
 
-    private WindowKey loadPrefix(WindowKey key) {
+    /** Returns the address of the record, or 0 for {@link KeyIndex#NO_ID}. */
+    private long queueHeader(int id, Prefetcher prefetcher) {
+        if (id == NO_ID) {
+            return 0;
+        }
+        prefetcher.queueWord(getAddress(id));
+        return getAddress(id);
+    }
+
+    private WindowKey loadPrefix(WindowKey key, WindowKey prefix) {
         reader.wrap(key.getArray(), key.getOffset(), key.getLength());
         for (int field = 0; field < prefixFieldCount; field++) {
             PackedText.skip(reader);
@@ -215,7 +247,7 @@ final class RecordTable implements AutoCloseable {
                 hasher.hashKey(key.getArray(), key.getOffset(), length), key.getArray(), key.getOffset(), length);
     }
 
-    private int acquirePrefix() {
+    private int acquirePrefix(WindowKey prefix) {
         int id = prefixIndex.findKey(prefix.getHash(), prefix);
         if (id == NO_ID) {
             int contentOffset = KEY_OFFSET + prefix.getLength();
