@@ -42,6 +42,26 @@ class FeatureSetTest {
     }
 
     @Test
+    void readsAStaleMerchantAgainWhileTheEventCommits() {
+        try (Scenario scenario = createScenario()) {
+            // A round of the card's partition then takes over 20 ms.
+            for (int otherId : new int[] {5, 6}) {
+                scenario.network.delayLink(CARD_NODE_ID, otherId, 10 * MILLISECOND);
+                scenario.network.delayLink(otherId, CARD_NODE_ID, 10 * MILLISECOND);
+            }
+            appendCharge(scenario, scenario.createCharge(5));
+
+            for (int count = 0; count < 10; count++) {
+                scenario.runForMillis(53);
+                KeyValues merchant =
+                        appendCharge(scenario, scenario.createCharge(1)).merchant();
+                assertThat(merchant.header().stalenessMillis()).isBetween(10L, 20L);
+            }
+            scenario.network.healAllNodes();
+        }
+    }
+
+    @Test
     void leavesOutAMerchantWhoseDeltaHasOvertakenTheQuery() {
         try (Scenario scenario = createScenario()) {
             // The delta reaches the merchant's replica in this zone from another zone, and so before the query.

@@ -20,10 +20,14 @@ import java.util.concurrent.TimeUnit;
  * after which no event of the call's partition is reflected, and the {@code var} length and content of a key of a {@link FeatureAnswer}.
  */
 final class KeyQueryResponder {
-    /** A staleness up to this needs no closer look. */
-    private static final long TARGET_STALENESS_MILLIS = 15;
+    /** A reply with a higher staleness ignores the deltas of other keys, and can be preliminary. */
+    private static final long TARGET_STALENESS_MILLIS = 18;
 
-    private static final long MAX_SCANNED_PROOF_AGE_MILLIS = 30;
+    /** Staleness is measured from the call, so a later reply has less. Most of this time passes during the call's commit. */
+    private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(9);
+
+    /** A higher staleness means a fault or an overload, which neither a closer look nor waiting cures. */
+    private static final long MAX_IMPROVABLE_STALENESS_MILLIS = 30;
 
     private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
@@ -49,13 +53,13 @@ final class KeyQueryResponder {
             int triedZoneCount,
             long callNanos,
             List<KeyQuery> queries) {
-        Batch withQueries(List<KeyQuery> newQueries) {
-            return new Batch(partition, originNodeId, originPartition, triedZoneCount, callNanos, newQueries);
+        Batch withQueries(List<KeyQuery> newQueries, long newCallNanos) {
+            return new Batch(partition, originNodeId, originPartition, triedZoneCount, newCallNanos, newQueries);
         }
     }
 
-    /** Queries that have a preliminary reply, and get the final one once {@code round} is confirmed. */
-    private record HeldBatch(Batch batch, long round) {}
+    /** Queries that have a preliminary reply. {@code round} started after their arrival. */
+    private record HeldBatch(Batch batch, long round, long deadlineNanos) {}
 
     private final ShardContext context;
     private final SourceProofs proofs;
@@ -144,22 +148,25 @@ final class KeyQueryResponder {
         }
         long callNanos = Math.min(batch.callNanos, nowNanos);
         long commonMillis = reader.measureStalenessMillis(callNanos);
-        // The scans of an overloaded replica would be long, and could not make a value recent enough to matter.
         boolean measuresEachKey = commonMillis > TARGET_STALENESS_MILLIS
-                && reader.measureProofAgeMillis(callNanos) <= MAX_SCANNED_PROOF_AGE_MILLIS;
+                && reader.measureProofAgeMillis(callNanos) <= MAX_IMPROVABLE_STALENESS_MILLIS;
         List<KeyQuery> heldQueries = new ArrayList<>();
         for (KeyQuery query : batch.queries) {
             long stalenessMillis =
                     measuresEachKey ? reader.measureStalenessMillis(query.key(), callNanos) : commonMillis;
-            boolean isFinal = stalenessMillis <= TARGET_STALENESS_MILLIS || nowNanos >= firstRoundDeadlineNanos;
-            addReply(batch, query, reader, stalenessMillis, isFinal);
-            if (!isFinal) {
+            boolean isHeld = stalenessMillis > TARGET_STALENESS_MILLIS
+                    && (stalenessMillis <= MAX_IMPROVABLE_STALENESS_MILLIS || nowNanos < firstRoundDeadlineNanos);
+            addReply(batch, query, reader, stalenessMillis, !isHeld);
+            if (isHeld) {
                 heldQueries.add(query);
             }
         }
         sendReplies(batch, reader);
         if (!heldQueries.isEmpty()) {
-            heldBatches.add(new HeldBatch(batch.withQueries(heldQueries), proofs.requestRound()));
+            heldBatches.add(new HeldBatch(
+                    batch.withQueries(heldQueries, callNanos),
+                    proofs.requestRound(),
+                    Math.max(nowNanos + MAX_HOLD_NANOS, firstRoundDeadlineNanos)));
         }
     }
 
@@ -171,16 +178,17 @@ final class KeyQueryResponder {
             returnBatch(batch);
             return true;
         }
+        boolean hasTimedOut = nowNanos >= held.deadlineNanos;
+        if (!hasTimedOut && reader.measureProofAgeMillis(batch.callNanos) > TARGET_STALENESS_MILLIS) {
+            return false;
+        }
         batch.queries.removeIf(query -> {
-            boolean isConfirmed = reader.isConfirmed(query.key(), held.round);
-            boolean isDue = isConfirmed || nowNanos >= firstRoundDeadlineNanos;
+            long stalenessMillis = reader.isConfirmed(query.key(), held.round)
+                    ? 0
+                    : reader.measureStalenessMillis(query.key(), batch.callNanos);
+            boolean isDue = hasTimedOut || stalenessMillis <= TARGET_STALENESS_MILLIS;
             if (isDue) {
-                addReply(
-                        batch,
-                        query,
-                        reader,
-                        isConfirmed ? 0 : reader.measureStalenessMillis(query.key(), nowNanos),
-                        true);
+                addReply(batch, query, reader, stalenessMillis, true);
             }
             return isDue;
         });

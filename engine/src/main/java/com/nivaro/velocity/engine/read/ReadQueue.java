@@ -36,6 +36,9 @@ public final class ReadQueue {
     /** Scans are further apart when more reads wait, so that a cut-off replica spends a bounded share of time on them. */
     private static final long SCAN_INTERVAL_NANOS_PER_READ = 500;
 
+    /** Checking a read takes about as long as that, so this applies while it delays no timeout. */
+    private static final long RELAXED_SCAN_INTERVAL_NANOS_PER_READ = 5_000;
+
     private static final long TIMEOUT_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final int MAX_READS_WITHOUT_BACKOFF = 256;
     /** A read with any bound renews a proof of this age, which for a secondary key would otherwise reach 100 ms. */
@@ -174,7 +177,9 @@ public final class ReadQueue {
         boolean scansTimeouts = nowNanos >= nextTimeoutScanNanos;
         if (nowNanos >= nextScanNanos && (scansTimeouts || progress != scannedProgress)) {
             scannedProgress = progress;
-            nextScanNanos = nowNanos + blockedReads.size() * SCAN_INTERVAL_NANOS_PER_READ;
+            long relaxedNanos =
+                    Math.min(blockedReads.size() * RELAXED_SCAN_INTERVAL_NANOS_PER_READ, TIMEOUT_SCAN_INTERVAL_NANOS);
+            nextScanNanos = nowNanos + Math.max(relaxedNanos, blockedReads.size() * SCAN_INTERVAL_NANOS_PER_READ);
             takeBlockedReads(nowNanos);
         }
         if (scansTimeouts) {
