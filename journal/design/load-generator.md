@@ -126,6 +126,30 @@ in alternate runs. At 300 bytes per authorization and 2,000,000/s that is a quar
 The history is not level: it grows by about 10 MB/s at 2,000,000/s, by calculation, two thirds of it for the hot merchant. Checking it during the run would take CPU from the senders, and
 writing it to a file would compete with the nodes' syncs. Neither was built.
 
+## Late senders at 1,000,000/s
+
+Three nodes of 7 CPUs on tmpfs, six sender CPUs, a quiet machine, 12 s from empty state after 5 s of warm-up, one run each:
+
+| Senders | Steal | Send delay p99; p99.9; maximum, ms | Late sends | Generator, µs | Longest safepoint, ms |
+|---|---:|---|---:|---:|---|
+| A short time slice | 0.30% | 0.54; 3.4; 10.8 | 0.56% | 4.07 | 0.3 |
+| Also nice -15, and so for the VM thread and the progress thread | 0.06% | 0.31; 2.8; 10.3 | 0.25% | 3.49 | 3.8, of which 3.2 to reach it |
+
+**Neither run is valid**, and the hosts differed, so the cost is no gain. We found three causes. The first is shown above; the fixes of the other two were not run on a quiet machine.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A short slice preempts the I/O thread only while the sender has used less than its fair share | One sender at 200,000/s on a loaded machine, with its CPU 95% busy: median delay 133 ms, and 0.17 ms at nice -15 | Nice -15. Unlike `SCHED_FIFO`, it lets a preempted I/O thread finish what the sender spins on |
+| A safepoint waits for a thread that a compiler or the collector has preempted | By elimination: the 3.2 ms above, and no safepoint explains more than a tenth of the late sends | All threads on the other CPUs get that priority too, except compilers and collector workers |
+| A rare branch discards the whole send path, which is one compiled unit | `-Xlog:deoptimization` after the ramp-up: the tail of `nextExponential`, the first reading of the released count, the growth of a queue, Netty's allocator | `generator-jvm.options` keeps 13 groups of methods from being inlined. In two simultaneous pairs against the stub: p99.9 2.7 and 3.0 ms instead of 6.6 and 6.1, half the compiler time, and equal cost |
+
+Wrong guesses, each from simultaneous pairs against the stub: the collector is not the cause, and neither Shenandoah, the parallel collector, compact headers nor huge pages for the heap changed the cost by more than 5%.
+The parallel collector paused for 8 to 12 ms every 7 s, which alone makes a run invalid.
+
+The cost is flat. Sleeping, waking and sockets are a third of the I/O thread and a sixth of the sender, and no Java method exceeds 5%. Six CPUs therefore carry at most about 1,700,000/s, and 2,000,000/s needs nine.
+Beyond that limit the priority starves the I/O threads: at 2,000,000/s on six CPUs, with 8% of steal, the nodes idled and 117,000/s were answered. Such a run says nothing about the nodes.
+Overload can still make a run invalid. Against a stub that answered every 300 ms, with a full CPU, the sender fell up to 210 ms behind. A collection of the waiting requests took about as long, but we did not trace it.
+
 ## Retention, and guarded appends
 
 | Question | Choice | Rejected, without building it |

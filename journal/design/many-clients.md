@@ -22,12 +22,28 @@ that also runs the nodes does not have. The generator also gave one client all a
 
 The times count from the start of `ss -K`, which took 80 ms, and were polled every 100 ms. The CPU figures include the seconds after that reset.
 
+Two later runs never answered at the full rate, with nodes of 6 CPUs and nine senders (3% steal) or 5 CPUs and twelve (0.1%). They had collapsed before the measurement began. The delay line used 2.8 and 2.9 CPUs,
+and in the first the shards spent 0.3 µs per authorization on replication and 10 µs on scanning reads that waited for it. In the second, half of 2,400 reset connections were back after 428 ms, and all after 1,663.
+
+## Breaking the feedback
+
+| Feedback | Change | By calculation |
+|---|---|---|
+| Clients' packets between zones delayed replication, which sent more clients across zones | [A device for the clients](zone-lab.md#a-device-for-the-clients). This changes the lab, and is no gain of the product | |
+| A read is hedged after 8 ms, and each client could hedge 1,000 at once. Slow nodes so got up to three attempts per read, two of them across zones | `AttemptBudget`: saved hedges expire after about a second, down to 20. A client with 10,000 reads/s keeps its 1,000 | 600 clients can hedge 18,000 reads at once instead of 600,000 |
+| Every connection to a failed node retried by itself, after up to 200 ms | Only that to the first shard retries often, after up to 100 ms, and its WELCOME starts the others | 9,200 attempts per second instead of 16,000 with four shards. With a zone down and 1,000 authorizations/s, the generator took 1.10 CPUs instead of 1.21, in one noisy pair |
+
+The budget for retries after `overloaded` keeps its burst of 10,000, because a new client with a large batch would otherwise fail sooner.
+
+With the first two changes, 120 clients on four shared CPUs were back at their former latency within two seconds of the end of an eightfold surge, without an error. We did not run that before the changes, and it does not fill the delay line.
+On those four CPUs, 600 clients at 1,000/s replaced 2,400 reset connections in 829 ms, of which `ss -K` took 439, and then recovered.
+**600 clients at 250,000/s have not been run with them.**
+
 ## What stands in the way
 
 - **The generator's nine CPUs are full.** Sending, receiving and sleeping in the kernel are over half of its time. Its senders now park for 300 µs instead of 100, which was 12% of it; that was not measured again.
 - **A shard spends over half of its time in sockets**, with one send and one receive per request. That is about 17 µs per authorization more than with six clients.
-- **The lab does not recover from a disturbance.** A client that loses its zone's replica sends to other zones, one packet per request, and the delay line saturates at three CPUs. Replication then lags, which sends more clients
-  to other zones. Both resets and the cold start ended with most requests timing out until the end of the run. The delay line's CPU time shows this; we did not confirm it on a network without that limit.
+- A client that loses its zone's replica sends to other zones, one packet per request. The delay line forwards about 150,000 packets per second and zone, which suffices for one zone's clients but not for all.
 - A reconnection costs about 40 µs on the node's one acceptor, 90 on a shard and 170 on the client, mostly in the kernel (on a busy machine).
 
 Not built: a caller that writes to an idle socket itself, which saves a real client a wake-up but changes nothing for the nodes.

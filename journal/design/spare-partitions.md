@@ -54,6 +54,34 @@ The generator was late in both runs at 250,000/s, with 0.6% of steal time.
 With 48 replicas on a shard, apply is half of the engine's time, replication 15%, delta streams 8% and periodic work 6%, with no frame above 3%. An entry of three events gives its prefetch nothing to overlap, and a run of one
 delta pays the whole header. Halving the entry limit again saved 1.3 µs for 1.9 ms. The target therefore needs several partitions to share one log and one state until they move, which is a split in all but name.
 
+A later pair of profiles at 250,000/s, 10 s from empty state, divides the difference. The run with 192 partitions had 3.3% of steal and the other 1.0%, which inflates it.
+
+| Shards, µs per authorization | 12 partitions | 192 |
+|---|---:|---:|
+| Apply | 6.2 | 15.6 |
+| Proposals and early sends | 1.3 | 3.8 |
+| Replication: messages received, and polls without apply | 0.6 | 3.1 |
+| Delta streams and their rounds | 0.7 | 2.6 |
+| Requests and reads | 1.1 | 2.4 |
+| Sockets | 3.4 | 3.3 |
+| All | 18.0 | 37.3 |
+
+We had planned heartbeats, acknowledgements and proofs per pair of shards. All replication messages and all delta rounds together are 4.4 of the 19.3 µs, so that cannot reach 25%, and it was not built.
+Half of the difference is in apply, where each event writes to the cold end of its partition's buffers and each delta to the state of its own pair of partitions.
+
+What did help is a cheaper miss. ZGC's heap is shared memory, which gets no huge pages by default, and under nested paging a miss of the TLB costs several memory accesses. `HeapPages` collapses the heap during the warm-up, which takes 3 s per GiB on a busy machine.
+The pages stay huge across collections. `ClusterBenchmark` with 48 replicas per shard, four simultaneous runs on a loaded machine, with the heap on a tmpfs of huge pages:
+
+| Heap | µs per authorization and node |
+|---|---:|
+| ZGC | 22.7 |
+| **ZGC on huge pages** | 20.7 |
+| The same with compact headers, not adopted for 2% | 20.2 |
+| The serial collector on huge pages, whose pauses rule it out | 18.8 |
+
+Real nodes with 192 partitions, huge pages and compact headers took 38.9 µs in all and 32.5 on the shards, against 27.1 and 19.0 for 12 partitions with neither and under the profiler: still **43% more**.
+Such shards now also get the [longer tick](tick.md#a-longer-tick-for-a-shard-that-is-short-of-cpu), which that run did not have.
+
 So the count has two defaults. The shipped `node.yaml` has 48, because a real cluster cannot change it. Local clusters keep shards × nodes, and so do the published figures.
 A shard's replicas share the memory of eight checkpoints; its cost in merges was not measured.
 

@@ -41,6 +41,20 @@ A trace of one busy shard showed 3.7 sends, 3.4 receives, 1.5 futex calls, one `
 Three smaller changes were not measured by themselves. An owner no longer announces a commit that the follower computes itself. Incoming links delay their TCP acknowledgements, which were half
 of the time in `recv`. And a replica drops the entries that all peers have, which took the collector from 2.2 to 0.3 µs with 192 partitions.
 
+## A longer tick for a shard that is short of CPU
+
+At 1,000,000/s shards were 71% busy, with 192 partitions 68 to 76%, and with the scorer 70 to 85%. There the fixed cost of iterations buys no latency, because it adds to the queueing.
+`LoadMeter` doubles the tick once a shard has used 60% of its CPU for about a second, and halves it again below 42%. The measure is CPU time and not events, because a scorer's event costs several times as much.
+At 250,000/s with 12 partitions shards are 40% busy, so nothing changes there.
+
+| Evidence | Gain |
+|---|---|
+| The table above, 800 against 1,400 µs with one phase | 3 µs of 16, for 0.65 ms of median latency. A link of 1 ms takes two short ticks or one long one |
+| Three engines without sockets, batches of 1,000,000/s, paired runs | 11% of the engine's time |
+| Three nodes of one shard with 48 partitions at 50,000/s, on four saturated CPUs, one run each | Shards 32.2 to 29.5 µs |
+
+Its effect on p99.9 at 1,000,000/s was not measured when it was added. Only two lengths exist, so that a node's shards still share every long tick.
+
 ## What stands in the way
 
 The target of 22 µs needs shards at about 14 µs with a full window. A later run on a slower host, with an fsync of 0.6 ms and 0.6% of steal time, had 18.2 µs on the shards, 28.1 µs in all and a median of 5.5 ms from empty state.

@@ -71,6 +71,13 @@ came from polling all CPUs, but they went on with one CPU idle. p99.9 in ms at 2
 
 Without polling on the nodes' CPUs, p50 rose from 5 to 9 ms while the host was busy.
 
+## A device for the clients
+
+With one TUN device per zone, [600 light clients](many-clients.md) that sent across zones filled its queue, and replication waited behind their packets. No real network has that bottleneck at these rates.
+A routing rule now gives all packets from or to a client a second device. The zone's thread takes turns between the two, so replication keeps half of it. Clients' packets get the same delay as before, and still queue above about 150,000 per second and zone.
+
+A second thread per zone would need three more CPUs. A delay in the kernel would be cheaper, but this one has neither netem nor `fq`.
+
 ## Addresses
 
 A private range such as 10.0.0.0/8 follows the default route once the lab has stopped, so a client with an old
