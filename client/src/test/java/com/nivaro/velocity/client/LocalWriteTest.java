@@ -48,6 +48,20 @@ class LocalWriteTest extends FakeClusterFixture {
     }
 
     @Test
+    void sendsNewWritesToTheOwnerWhileABusyLocalReplicaIsSilent() throws Exception {
+        for (int count = 0; count < 16; count++) {
+            startAppend();
+            cluster.takeRequest(FrameType.APPEND, 2);
+        }
+        Thread.sleep(7);
+
+        CompletableFuture<AppendResult> future = startAppend();
+        cluster.takeRequest(FrameType.APPEND, 1).answerAppend(3);
+
+        assertThat(future.get().position().offset()).isEqualTo(3);
+    }
+
+    @Test
     void movesToTheOwnerWhenTheLocalReplicaIsSilent() throws Exception {
         cluster.getNode(2).silenceSockets();
         CompletableFuture<AppendResult> future = startAppend();

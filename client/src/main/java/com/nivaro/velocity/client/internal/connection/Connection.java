@@ -54,6 +54,11 @@ public final class Connection {
     private static final int REPLACE_AFTER_CHECKS = 22;
     private static final int WELCOME_TIMEOUT_CHECKS = 60;
 
+    /** With this many unanswered requests, a running shard sends something in every tick. */
+    private static final int MIN_STALLED_REQUEST_COUNT = 16;
+
+    private static final long MIN_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
+
     private static final int CONNECT_TIMEOUT_MILLIS = 500;
     private static final int UNREACHABLE_FAILURE_COUNT = 3;
     private static final int MAX_UNSENT_BYTES = 8 * 1024 * 1024;
@@ -93,6 +98,7 @@ public final class Connection {
 
     private int unansweredCount;
     private int silentCheckCount;
+    private long silenceStartNanos;
     private String lastFailure = "no answer yet";
 
     /** {@code nodeId} is {@link NodeAddress#NO_NODE} for a seed address, which may lead to any node. */
@@ -145,6 +151,11 @@ public final class Connection {
 
     public boolean isResponsive() {
         return isWritable() && !isFailing();
+    }
+
+    /** Returns whether a busy connection has just fallen silent. That shows a pause long before a suspicion does. */
+    public boolean isStalled(long nowNanos) {
+        return unansweredCount >= MIN_STALLED_REQUEST_COUNT && nowNanos - silenceStartNanos > MIN_STALL_NANOS;
     }
 
     /** Returns whether this shard has reported that {@code otherNodeId} does not answer its heartbeats in time. */
@@ -248,6 +259,7 @@ public final class Connection {
         }
         if (unansweredCount++ == 0) {
             silentCheckCount = 0;
+            silenceStartNanos = nowNanos;
         }
         nodeClock.writeSendTime(output, nowNanos);
         int prefixOffset = RequestHeader.beginRequest(output, type, requestId, partition, timeoutMillis);
@@ -408,6 +420,7 @@ public final class Connection {
                 ReferenceCountUtil.release(message);
             }
             long arrivalNanos = MonotonicClock.nanoTime();
+            silenceStartNanos = arrivalNanos;
             for (int frameCount = 0; context.channel().equals(channel); frameCount++) {
                 if (frameCount % PREFETCH_COUNT == 0) {
                     listener.prefetchRequests(responseIds, frames.peekResponseIds(responseIds));

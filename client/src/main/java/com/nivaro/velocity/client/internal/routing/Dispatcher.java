@@ -337,7 +337,7 @@ public final class Dispatcher {
     }
 
     private void dispatchRead(Request<?> request, PartitionRoute route, long nowNanos) {
-        int index = route.chooseReadIndex(request.readClass, request.triedMask | request.pendingMask);
+        int index = route.chooseReadIndex(request.readClass, request.triedMask | request.pendingMask, nowNanos);
         boolean hedging = request.pendingMask != 0;
         boolean needsBudget = request.expectsAnswer() && request.retryCount < MAX_HEDGE_DENIAL_COUNT;
         if (index == Request.NONE || (needsBudget && !hedgeBudget.tryAcquireAttempt())) {

@@ -166,7 +166,8 @@ public final class PartitionRoute {
         if (request.triedMask == 0
                 && request.type.isForwardable()
                 && ThreadLocalRandom.current().nextDouble() < forwardingRamp.getShare(nowNanos)
-                && connections[localIndex].isResponsive()) {
+                && connections[localIndex].isResponsive()
+                && !canBypassStall(nowNanos)) {
             return localIndex;
         }
         if (ownerIndex != Request.NONE && connections[ownerIndex].isUnreachable() && request.type.isForwardable()) {
@@ -185,12 +186,12 @@ public final class PartitionRoute {
     }
 
     /** Returns the best writable replica outside {@code excludedMask}, or {@link Request#NONE}. */
-    int chooseReadIndex(int readClass, int excludedMask) {
+    int chooseReadIndex(int readClass, int excludedMask, long nowNanos) {
         int bestIndex = Request.NONE;
         int bestRank = Integer.MAX_VALUE;
         for (int index = 0; index < REPLICA_COUNT; index++) {
             int rank = (connections[index].isSuspected() ? 6 : 0)
-                    + (isLagging(readClass, index) ? 3 : 0)
+                    + (isLagging(readClass, index) || connections[index].isStalled(nowNanos) ? 3 : 0)
                     + (index == localIndex ? 0 : index == ownerIndex ? 1 : 2);
             if (rank < bestRank && (excludedMask & 1 << index) == 0 && connections[index].isWritable()) {
                 bestIndex = index;
@@ -231,6 +232,14 @@ public final class PartitionRoute {
                 probeNanos[readClass * REPLICA_COUNT + index] = MonotonicClock.nanoTime();
             }
         }
+    }
+
+    /** A write that has not been sent can go to the owner instead, at no risk of a duplicate. */
+    private boolean canBypassStall(long nowNanos) {
+        return connections[localIndex].isStalled(nowNanos)
+                && ownerIndex != Request.NONE
+                && connections[ownerIndex].isResponsive()
+                && !connections[ownerIndex].isStalled(nowNanos);
     }
 
     private boolean isLagging(int readClass, int index) {
