@@ -67,20 +67,19 @@ final class PeerHeartbeats {
             firstSlot = (firstSlot + 1) % MAX_PENDING_COUNT;
             pendingCount--;
         }
-        // The first late reply shows the length of a stall. The others would count the same fault in further intervals.
-        boolean isTypical = isSuspected
-                ? !hasLateReply || nowNanos - suspicionStartNanos > MAX_FAILURE_NANOS
-                : nowNanos >= settlingEndNanos;
         long roundTripNanos = activeNanos - stamp;
-        if (isSuspected && !hasLateReply) {
+        if (!isSuspected) {
+            if (nowNanos >= settlingEndNanos) {
+                history.addStall(roundTripNanos, nowNanos);
+                history.addSample(roundTripNanos, nowNanos);
+            }
+        } else if (!hasLateReply) {
+            // It shows the length of a stall. The others would count the same fault in further intervals.
             firstLateRoundTripNanos = roundTripNanos;
-        } else if (!isSuspected && isTypical) {
-            history.addStall(roundTripNanos, nowNanos);
-        }
-        hasLateReply = isSuspected;
-        if (isTypical) {
+        } else if (nowNanos - suspicionStartNanos > MAX_FAILURE_NANOS) {
             history.addSample(roundTripNanos, nowNanos);
         }
+        hasLateReply = isSuspected;
     }
 
     /** Returns the time until the oldest heartbeat without a reply is overdue, or the largest long if there is none. */
@@ -108,6 +107,7 @@ final class PeerHeartbeats {
             settlingEndNanos = nowNanos + SETTLING_NANOS;
         } else {
             history.addStall(firstLateRoundTripNanos, nowNanos);
+            history.addSample(firstLateRoundTripNanos, nowNanos);
         }
         return true;
     }

@@ -4,12 +4,19 @@ import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Recognizes a peer on a machine that stalls regularly, whether once a second or once a minute. An election at each stall
- * would only move ownership between such machines. Measurements: {@code journal/design/failure-detection.md}.
+ * Recognizes a peer on a machine that stalls regularly. If that is every few seconds, an election at each stall would only
+ * move ownership between such machines. Rarer stalls are worth one, unless they end before it does. Measurements:
+ * {@code journal/design/faster-elections.md}.
  */
 final class StallHistory {
     private static final int STALL_COUNT = 8;
     private static final int TIMEOUT_FACTOR = 4;
+
+    // The time within which the stalls count as frequent, or as regular.
+    private static final long FREQUENT_SPAN_NANOS = TimeUnit.SECONDS.toNanos(80);
+    private static final long REGULAR_SPAN_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+    private static final long REGULAR_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(45);
 
     /** Delays that are closer together belong to one stall. */
     private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -47,7 +54,12 @@ final class StallHistory {
                         ? MAX_QUIET_NANOS
                         : Math.min(MAX_QUIET_NANOS, QUIET_INTERVAL_COUNT * spanNanos / (keptCount - 1)));
         if (keptCount == STALL_COUNT) {
-            timeoutNanos = TIMEOUT_FACTOR * Arrays.stream(roundTripNanos).max().orElseThrow();
+            if (spanNanos <= FREQUENT_SPAN_NANOS) {
+                timeoutNanos =
+                        TIMEOUT_FACTOR * Arrays.stream(roundTripNanos).max().orElseThrow();
+            } else {
+                timeoutNanos = spanNanos <= REGULAR_SPAN_NANOS ? REGULAR_TIMEOUT_NANOS : 0;
+            }
         }
     }
 

@@ -60,13 +60,38 @@ class PeerHeartbeatsTest {
     }
 
     @Test
-    void stopsSuspectingAMachineThatStallsEveryHalfMinuteUntilItIsQuietAgain() {
+    void stopsSuspectingAMachineThatStallsEveryFewSeconds() {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int count = 0; count < 120; count++) {
+            runForMillis(random.nextInt(3_000, 10_000), 2);
+            pauseForMillis(random.nextInt(30, 200));
+        }
+
+        assertThat(suspicionCount).isLessThanOrEqualTo(8);
+    }
+
+    @Test
+    void keepsItsTimeoutThroughAFailureEveryFewSeconds() {
+        for (int count = 0; count < 20; count++) {
+            runForMillis(4_000, 2);
+            pauseForMillis(1_000);
+        }
+
+        assertThat(heartbeats.getTimeoutNanos()).isEqualTo(25 * MILLISECOND);
+    }
+
+    @Test
+    void suspectsAMachineThatStallsEveryHalfMinuteOnlyForItsLongStalls() {
         SplittableRandom random = new SplittableRandom(1);
         for (int count = 0; count < 120; count++) {
             runForMillis(random.nextInt(3_000, MINUTE_MILLIS), 2);
-            pauseForMillis(random.nextInt(30, 200));
+            pauseForMillis(random.nextInt(30, 43));
         }
-        assertThat(suspicionCount).as("suspicions in an hour").isEqualTo(8);
+        assertThat(suspicionCount).as("suspicions in an hour").isLessThanOrEqualTo(8);
+
+        runForMillis(20_000, 2);
+        pauseForMillis(45);
+        assertThat(heartbeats.isSuspected()).isTrue();
 
         runForMillis(15 * MINUTE_MILLIS, 2);
         assertThat(heartbeats.getTimeoutNanos()).isEqualTo(25 * MILLISECOND);
