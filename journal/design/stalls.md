@@ -39,3 +39,11 @@ returned after 14 or 44 s, and often left again within 10 s. The preferred owner
 | That limit only after a handover for stalls, and only while the replica's average of 30 s exceeds the owner's by over 4 points | **Chosen.** It takes three unused bits of the penalty |
 
 In `OwnershipTest`, one node stalls for 15% of the time with bursts of 35% every 20 s, and its peers for 4%. Ten minutes had 22 epochs before, and 4 after. The machines were not measured again.
+
+## A stall that ownership causes
+
+With a hold of at most 40 s, a node that stalls only while it owns a partition lost and regained it every 43 s, for ever. That is a cycle which sustains itself. The holds are now 10, 40, 40, 40, 160 and 640 s, and
+advance only if the stall returns within 30 s of the last hold. In `OwnershipTest` such a node causes 12 epochs in 15 minutes, where the 43 s cycle gives about 42, and then two in 11 minutes.
+
+A hold of 160 s [was once a defect](../bugs/replication/ownership-on-busy-machines.md), because it came with the third stall. The price now is that a node which has stalled on five returns in a row, and then recovers,
+waits up to 11 minutes for its partitions. The test of that defect is unchanged apart from its name, which had promised a minute after any number of stalls.

@@ -209,6 +209,16 @@ class OwnershipTest {
     }
 
     @Test
+    void movesOwnershipEverMoreRarelyIfOnlyThePreferredOwnerStallsWhenItOwns() {
+        TestGroup group = TestGroup.startGroup();
+        for (int step = 0; step < 9_000; step++) {
+            group.getNode(1).stallPercent = group.getReplica(1).isOwner() ? 60 : 0;
+            group.runForMillis(100);
+        }
+        assertThat(group.highestOwnedEpoch).as("epochs in 15 minutes").isEqualTo(12);
+    }
+
+    @Test
     void keepsOwnershipFromANodeWhoseStallsRecurUntilItsPeersStallAsMuch() {
         TestGroup group = TestGroup.startGroup();
         for (int second = 0; second < 600; second++) {
@@ -234,7 +244,7 @@ class OwnershipTest {
     }
 
     @Test
-    void returnsOwnershipWithinAMinuteHoweverOftenThePreferredOwnerHasStalled() {
+    void returnsOwnershipWithinAMinuteAfterEachOfFourConsecutiveStalls() {
         TestGroup group = TestGroup.startGroup();
         for (int stallCount = 1; stallCount <= 4; stallCount++) {
             group.getNode(1).stallPercent = 60;

@@ -1,5 +1,9 @@
 package com.nivaro.velocity.raft.context;
 
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /**
  * How badly a replica's node would serve as the owner; 0 is best. A node that cannot reach a voter probably cannot reach
  * the clients of that zone either, and one that is short of disk or memory refuses all writes.
@@ -31,10 +35,15 @@ public final class OwnershipPenalty {
     /** The links of a returning node recover at different times, which must not make one of its peers look better. */
     private static final long REPORT_RETENTION_NANOS = 1_500_000_000;
 
-    /** A stall that the owner's work causes ends with the handover, and would return with the ownership. */
-    private static final long FIRST_STALL_HOLD_NANOS = 10_000_000_000L;
+    /**
+     * By the number of recurrences. A stall that the owner's work causes ends with the handover, and would return with the
+     * ownership. The last holds end such a cycle ({@code journal/design/stalls.md}).
+     */
+    private static final List<Duration> STALL_HOLDS =
+            IntStream.of(10, 40, 40, 40, 160, 640).mapToObj(Duration::ofSeconds).toList();
 
-    private static final long MAX_STALL_HOLD_NANOS = 4 * FIRST_STALL_HOLD_NANOS;
+    /** A stall that begins later after a hold is not due to the return of ownership. */
+    private static final long MAX_RECURRENCE_NANOS = 30_000_000_000L;
 
     /** While all machines are busy, each has moments without a stall. They must not attract the ownership. */
     private static final long STALL_RETENTION_NANOS = 15_000_000_000L;
@@ -49,6 +58,7 @@ public final class OwnershipPenalty {
     private final ReplicaContext context;
     private double averageStallPercent;
     private long lastUpdateNanos;
+    private int recurrenceCount;
     private long stallHoldNanos;
     private long stallHoldEndNanos;
     private long stallRetentionEndNanos;
@@ -107,8 +117,13 @@ public final class OwnershipPenalty {
     /** An owner that stalls goes on reporting that as a follower, for longer if it has soon returned. */
     public void recordHandover() {
         if ((currentValue & STALLING) != 0 && context.activeNanos >= stallHoldEndNanos) {
-            boolean hasRecurred = context.activeNanos - stallHoldEndNanos < 2 * stallHoldNanos;
-            stallHoldNanos = hasRecurred ? Math.min(4 * stallHoldNanos, MAX_STALL_HOLD_NANOS) : FIRST_STALL_HOLD_NANOS;
+            long intervalNanos = context.activeNanos - stallHoldEndNanos;
+            if (intervalNanos >= 2 * stallHoldNanos) {
+                recurrenceCount = 0;
+            } else if (intervalNanos < MAX_RECURRENCE_NANOS) {
+                recurrenceCount = Math.min(recurrenceCount + 1, STALL_HOLDS.size() - 1);
+            }
+            stallHoldNanos = STALL_HOLDS.get(recurrenceCount).toNanos();
             stallHoldEndNanos = context.activeNanos + stallHoldNanos;
         }
     }
