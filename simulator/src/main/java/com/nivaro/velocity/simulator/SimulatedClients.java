@@ -27,8 +27,10 @@ import com.nivaro.velocity.simulator.history.Response.Refusal;
 import com.nivaro.velocity.simulator.history.WireFormat;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -64,7 +66,7 @@ final class SimulatedClients implements ClusterObserver {
     private final SimulatedCluster cluster;
     private final History history = new History();
     private final List<Attempt> attempts = new ArrayList<>();
-    private final List<Append> submittedAppends = new ArrayList<>();
+    private final SequencedSet<Append> submittedAppends = new LinkedHashSet<>();
     private final Map<Integer, Integer> ownerHints = new HashMap<>();
     private IntConsumer configurationListener = _ -> {};
     private double delayProbability;
@@ -87,7 +89,7 @@ final class SimulatedClients implements ClusterObserver {
     }
 
     List<Append> getSubmittedAppends() {
-        return submittedAppends;
+        return List.copyOf(submittedAppends);
     }
 
     /** Returns the operation of each attempt to which no node has responded. */
@@ -111,7 +113,7 @@ final class SimulatedClients implements ClusterObserver {
     /** Sends one attempt. {@code callback} gets its response, or an unknown outcome if none comes in time. */
     void sendAttempt(Operation operation, int nodeId, long timeoutMillis, Consumer<Response> callback) {
         Append append = operation.findAppend();
-        if (append != null && !submittedAppends.contains(append)) {
+        if (append != null) {
             submittedAppends.add(append);
         }
         Attempt attempt = new Attempt(operation, nodeId, callback);

@@ -12,7 +12,6 @@ import com.nivaro.velocity.simulator.history.Response.Appended;
 import com.nivaro.velocity.simulator.history.Response.Refusal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,11 +54,11 @@ class FailoverTest {
     @Test
     void keepsTheOwnerThatOneFollowerSuspects() {
         try (Scenario scenario = startScenario(1)) {
-            long epochSum = sumEpochs(scenario);
+            long epochSum = scenario.sumEpochs();
             scenario.network.delayLink(2, 1, 60 * MILLISECOND);
             scenario.runForMillis(2_000);
 
-            assertThat(sumEpochs(scenario)).isEqualTo(epochSum);
+            assertThat(scenario.sumEpochs()).isEqualTo(epochSum);
             scenario.network.healAllNodes();
         }
     }
@@ -68,7 +67,7 @@ class FailoverTest {
     void electsNobodyAfterAStallOfAllLinks() {
         for (int seed = 1; seed <= SEED_COUNT; seed++) {
             try (Scenario scenario = startScenario(seed)) {
-                long epochSum = sumEpochs(scenario);
+                long epochSum = scenario.sumEpochs();
                 for (int step = 0; step < 90; step++) {
                     // Everything that is sent in 60 ms arrives within 3 ms at their end.
                     for (int link = 0; link < 9; link++) {
@@ -79,7 +78,7 @@ class FailoverTest {
                     scenario.runForMillis(1);
                 }
 
-                assertThat(sumEpochs(scenario)).isEqualTo(epochSum);
+                assertThat(scenario.sumEpochs()).isEqualTo(epochSum);
             }
         }
     }
@@ -113,12 +112,12 @@ class FailoverTest {
     @Test
     void stopsElectingOnceLongerPausesRecur() {
         try (Scenario scenario = startScenario(1)) {
-            startPauses(scenario, 80, 15, 45);
+            RandomPauses.createUniform(0.15, 80).schedulePauses(scenario, 1, 45);
             scenario.runForMillis(15_000);
-            long epochSum = sumEpochs(scenario);
+            long epochSum = scenario.sumEpochs();
             scenario.runForMillis(31_000);
 
-            assertThat(sumEpochs(scenario) - epochSum).isLessThanOrEqualTo(3);
+            assertThat(scenario.sumEpochs() - epochSum).isLessThanOrEqualTo(3);
         }
     }
 
@@ -182,7 +181,7 @@ class FailoverTest {
                 scenario.runForMillis(1);
             }
             scenario.runForMillis(150);
-            assertThat(sumEpochs(scenario))
+            assertThat(scenario.sumEpochs())
                     .as("three first epochs and one election")
                     .isEqualTo(4);
             // A follower that knows its link to be down does not take a write.
@@ -203,37 +202,10 @@ class FailoverTest {
 
     private static long countElections(int maxPauseMillis, int percent, int durationSeconds) {
         try (Scenario scenario = startScenario(1)) {
-            long epochSum = sumEpochs(scenario);
-            startPauses(scenario, maxPauseMillis, percent, durationSeconds);
+            long epochSum = scenario.sumEpochs();
+            RandomPauses.createUniform(percent / 100.0, maxPauseMillis).schedulePauses(scenario, 1, durationSeconds);
             scenario.runForMillis(1_000L * (durationSeconds + 1));
-            return sumEpochs(scenario) - epochSum;
+            return scenario.sumEpochs() - epochSum;
         }
-    }
-
-    /** Pauses each node independently, for 1 ms to {@code maxPauseMillis} at a time. */
-    private static void startPauses(Scenario scenario, int maxPauseMillis, int percent, int durationSeconds) {
-        SplittableRandom random = new SplittableRandom(1);
-        double meanIntervalNanos = (1 + maxPauseMillis) / 2.0 * MILLISECOND * (100 - percent) / percent;
-        for (SimulatedNode node : scenario.cluster.getNodes()) {
-            for (long nanos = 0; nanos < durationSeconds * 1_000L * MILLISECOND; ) {
-                nanos += (long) (random.nextExponential() * meanIntervalNanos);
-                if (nanos < durationSeconds * 1_000L * MILLISECOND) {
-                    scenario.simulation.scheduler.schedule(nanos, () -> node.setPaused(true));
-                    nanos += random.nextLong(MILLISECOND, maxPauseMillis * MILLISECOND + 1);
-                    scenario.simulation.scheduler.schedule(nanos, () -> node.setPaused(false));
-                }
-            }
-        }
-    }
-
-    private static long sumEpochs(Scenario scenario) {
-        return IntStream.range(0, scenario.cluster.getLayout().getPartitionCount())
-                .mapToLong(partition -> scenario.cluster.getNodes().stream()
-                        .flatMap(node -> node.getReplicaStatuses().stream())
-                        .filter(replica -> replica.partition() == partition)
-                        .mapToLong(replica -> replica.epoch())
-                        .max()
-                        .orElseThrow())
-                .sum();
     }
 }

@@ -118,6 +118,18 @@ final class Scenario implements AutoCloseable {
         return cluster.findOwner(partition).getId();
     }
 
+    /** Returns the sum of the partitions' highest epochs. */
+    long sumEpochs() {
+        return IntStream.range(0, cluster.getLayout().getPartitionCount())
+                .mapToLong(partition -> cluster.getNodes().stream()
+                        .flatMap(node -> node.getReplicaStatuses().stream())
+                        .filter(replica -> replica.partition() == partition)
+                        .mapToLong(replica -> replica.epoch())
+                        .max()
+                        .orElseThrow())
+                .sum();
+    }
+
     @Override
     public void close() {
         try (simulation) {
