@@ -14,7 +14,8 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 | Area | Decision | Entry |
 |---|---|---|
 | Replication | Raft per partition, and reads without leases | [Replication](design/replication.md) |
-| | Detecting a failure and electing an owner | [Failover](design/failover.md), [heartbeats](design/failure-detection.md) |
+| | Detecting a failure and electing an owner | [Failover](design/failover.md), [heartbeats](design/failure-detection.md), [shorter elections](design/faster-elections.md) |
+| | Catching up beside live traffic | [Returns and moves](design/returns-and-moves.md) |
 | | Leaving a node that stalls | [Stalls](design/stalls.md) |
 | | Verifying an old, empty or damaged disk | [Disk verification](design/disk-verification.md) |
 | | Serving after a clean reboot | [Clean reboot](design/clean-reboot.md) |

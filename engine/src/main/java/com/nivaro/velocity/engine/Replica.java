@@ -215,6 +215,7 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
         if (ownerNodeId != NodeAddress.NO_NODE) {
             context.host().onOwnerChanged(new PartitionOwner(partition, ownerNodeId, epoch));
         }
+        context.pollSchedule().recordOwnerChange(context.host().getMonotonicNanos());
         writes.onOwnerChanged(ownerNodeId, epoch);
         deltas.onOwnerChanged();
     }

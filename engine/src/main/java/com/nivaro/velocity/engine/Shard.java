@@ -230,6 +230,11 @@ public final class Shard implements AutoCloseable {
         return hasDueWork;
     }
 
+    /** Returns whether an election or a handover has just begun or ended here, whose messages should wait for no tick. */
+    public boolean isChangingOwner(long nowNanos) {
+        return context.pollSchedule().isChangingOwner(nowNanos);
+    }
+
     public long getRequestCount() {
         return meters.getRequestCount();
     }
@@ -310,6 +315,7 @@ public final class Shard implements AutoCloseable {
         long nowNanos = host.getMonotonicNanos();
         for (Replica replica : replicas.getAll()) {
             if (replica.getRaft().getOwnerNodeId() == nodeId) {
+                context.pollSchedule().recordOwnerChange(nowNanos);
                 replica.getRaft().suspectOwner(nowNanos);
                 replica.getWrites().getForwarder().onOwnerSuspected(nowNanos);
             }

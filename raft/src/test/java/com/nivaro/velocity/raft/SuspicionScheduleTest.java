@@ -2,10 +2,13 @@ package com.nivaro.velocity.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.raft.log.RecoveredLog;
 import com.nivaro.velocity.raft.message.Message;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -25,6 +28,19 @@ class SuspicionScheduleTest {
         HEARS_NOTHING,
         /** The suspicion is false, so it commits and votes. */
         NONE
+    }
+
+    enum FollowerFault {
+        CRASH(node -> node.start(RecoveredLog.Condition.VERIFIED)),
+        POWER_LOSS(TestNode::reboot),
+        DISK_LOSS(TestNode::startWithEmptyDisk);
+
+        @SuppressWarnings("ImmutableEnumChecker")
+        final Consumer<TestNode> action;
+
+        FollowerFault(Consumer<TestNode> action) {
+            this.action = action;
+        }
     }
 
     private record Schedule(
@@ -48,6 +64,82 @@ class SuspicionScheduleTest {
                         }
                     }
                 }
+            }
+        }
+    }
+
+    /**
+     * One follower loses its power or its disk in each millisecond of an election that commits the followers' shared
+     * entries. The former owner, which never synced them, then returns and may win.
+     */
+    @ParameterizedTest
+    @EnumSource
+    void keepsEveryAppliedEntryIfAFollowerFailsDuringTheElection(FollowerFault fault) {
+        for (int failingId = 2; failingId <= 3; failingId++) {
+            for (int laggingId = 1; laggingId <= 3; laggingId++) {
+                for (int secondMillis : SYNC_MILLIS) {
+                    for (int thirdMillis : SYNC_MILLIS) {
+                        for (int faultMillis = 0; faultMillis <= 12; faultMillis++) {
+                            Schedule schedule =
+                                    new Schedule(OwnerFault.SILENT, 0, laggingId, secondMillis, thirdMillis, NO_LOSS);
+                            checkFollowerFault(schedule, fault, failingId, faultMillis);
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    @Test
+    void proposesAtOnceAfterAnElectionBetweenEqualLogs() {
+        TestGroup group = startElectionWithUncommittedEntry(new Schedule(OwnerFault.SILENT, 0, 1, 1, 1, NO_LOSS));
+
+        int electionMillis = group.waitUntil(() -> group.getReplica(2).isOwner());
+
+        assertThat(electionMillis).isLessThanOrEqualTo(5);
+        assertThat(group.getNode(2).appliedValues).containsExactly(1, 2);
+        assertThat(group.getReplica(2).canPropose()).isTrue();
+    }
+
+    /** Only the followers other than {@code laggingId} get the value 2. */
+    private static TestGroup startElectionWithUncommittedEntry(Schedule schedule) {
+        TestGroup group = TestGroup.startGroup();
+        group.getNode(1).isDiskStalled = true;
+        group.getNode(2).syncDelayMillis = schedule.secondSyncMillis();
+        group.getNode(3).syncDelayMillis = schedule.thirdSyncMillis();
+        group.isLinkCut = (from, to) -> to == 1 || (from == 1 && to == schedule.laggingId());
+        group.proposeValue(2);
+        group.runForMillis(2);
+        group.getNode(1).isRunning = false;
+        group.getNode(1).isDiskStalled = false;
+        for (int nodeId = 2; nodeId <= 3; nodeId++) {
+            group.getNode(nodeId).isPeerSuspected = peerId -> peerId == 1;
+            group.getReplica(nodeId).suspectOwner(group.nowNanos);
+        }
+        return group;
+    }
+
+    private static void checkFollowerFault(Schedule schedule, FollowerFault fault, int failingId, int faultMillis) {
+        TestGroup group = startElectionWithUncommittedEntry(schedule);
+        group.runForMillis(faultMillis);
+        List<List<Integer>> appliedValues = group.nodes.stream()
+                .map(node -> List.copyOf(node.appliedValues))
+                .toList();
+        fault.action.accept(group.getNode(failingId));
+        group.getNode(1).start(RecoveredLog.Condition.VERIFIED);
+        group.nodes.forEach(node -> node.isPeerSuspected = _ -> false);
+        // The follower that has not failed is cut off, so that the other two elect an owner if they may.
+        group.isolateNode(5 - failingId);
+        group.runForMillis(500);
+        group.healLinks();
+        group.runForMillis(500);
+        group.commitValue(3);
+        group.waitUntil(() -> group.nodes.stream().allMatch(node -> node.appliedValues.contains(3)));
+        for (TestNode node : group.nodes) {
+            for (List<Integer> values : appliedValues) {
+                assertThat(node.appliedValues)
+                        .as("%s, failingId=%s, faultMillis=%s", schedule, failingId, faultMillis)
+                        .startsWith(values.toArray(Integer[]::new));
             }
         }
     }

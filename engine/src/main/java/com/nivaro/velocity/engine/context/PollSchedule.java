@@ -8,6 +8,9 @@ import java.util.concurrent.TimeUnit;
  * arrays, so that an idle replica costs no cache miss. Measurements: {@code journal/design/spare-partitions.md}.
  */
 public final class PollSchedule {
+    /** Covers an election, and the first commit of its winner. */
+    private static final long OWNER_CHANGE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
     /** A shard runs the periodic work of about one replica in this time, however many it has. */
     private static final long MAINTENANCE_NANOS_PER_REPLICA = TimeUnit.MICROSECONDS.toNanos(300);
 
@@ -15,6 +18,7 @@ public final class PollSchedule {
     private final long[] deadlineNanos;
     private final long[] maintenanceNanos;
     private int replicaCount;
+    private long ownerChangeEndNanos = Instants.NEVER;
 
     PollSchedule(int partitionCount) {
         isPollRequested = new boolean[partitionCount];
@@ -71,5 +75,13 @@ public final class PollSchedule {
         }
         maintenanceNanos[partition] = nowNanos + replicaCount * MAINTENANCE_NANOS_PER_REPLICA;
         return true;
+    }
+
+    public void recordOwnerChange(long nowNanos) {
+        ownerChangeEndNanos = nowNanos + OWNER_CHANGE_NANOS;
+    }
+
+    public boolean isChangingOwner(long nowNanos) {
+        return nowNanos < ownerChangeEndNanos;
     }
 }

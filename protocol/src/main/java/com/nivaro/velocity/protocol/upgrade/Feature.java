@@ -23,6 +23,9 @@ public enum Feature {
     /** Shards exchange heartbeats, and tell their clients which nodes they suspect. */
     SHARD_HEARTBEATS(3),
 
+    /** A vote says up to which entry the voter's log equals the candidate's. */
+    SHARED_INDEX_IN_VOTES(3),
+
     /** A replica's hard state records its machine and its silent voters. */
     DISK_CONFIRMATION(3),
 

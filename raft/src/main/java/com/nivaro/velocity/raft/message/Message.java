@@ -22,7 +22,12 @@ public sealed interface Message {
             case VoteRequest.TYPE ->
                 new VoteRequest(
                         epoch, reader.readBoolean(), reader.readLong(), reader.readVarInt(), LogPosition.read(reader));
-            case Vote.TYPE -> new Vote(epoch, reader.readBoolean(), reader.readLong());
+            case Vote.TYPE ->
+                new Vote(
+                        epoch,
+                        reader.readBoolean(),
+                        reader.readLong(),
+                        reader.hasRemaining() ? reader.readCounter() : 0);
             case EpochNotice.TYPE -> new EpochNotice(epoch);
             case VerifyRequest.TYPE -> new VerifyRequest(epoch, reader.readLong(), reader.readLong());
             case VerifyResponse.TYPE -> VerifyResponse.read(epoch, reader);
@@ -192,13 +197,20 @@ public sealed interface Message {
         }
     }
 
-    /** Grants a {@link VoteRequest}. A refusal is not sent. */
-    record Vote(long epoch, boolean isPreVote, long candidateIncarnation) implements Message {
+    /**
+     * Grants a {@link VoteRequest}. A refusal is not sent.
+     *
+     * @param sharedIndex the voter's last entry, if that and the candidate's are of the preceding epoch; or 0, which is omitted
+     */
+    record Vote(long epoch, boolean isPreVote, long candidateIncarnation, long sharedIndex) implements Message {
         static final int TYPE = 4;
 
         @Override
         public void write(ByteWriter writer) {
             writer.writeByte(TYPE).writeVarLong(epoch).writeBoolean(isPreVote).writeLong(candidateIncarnation);
+            if (sharedIndex > 0) {
+                writer.writeVarLong(sharedIndex);
+            }
         }
     }
 

@@ -2,11 +2,14 @@ package com.nivaro.velocity.raft.role;
 
 import static com.nivaro.velocity.protocol.NodeAddress.NO_NODE;
 
+import com.nivaro.velocity.protocol.upgrade.Feature;
 import com.nivaro.velocity.raft.context.ReplicaContext;
 import com.nivaro.velocity.raft.log.HardState;
 import com.nivaro.velocity.raft.log.LogPosition;
+import com.nivaro.velocity.raft.log.RaftLog;
 import com.nivaro.velocity.raft.message.Message.Vote;
 import com.nivaro.velocity.raft.message.Message.VoteRequest;
+import com.nivaro.velocity.raft.quorum.Configuration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -56,6 +59,10 @@ public final class Election {
     private int voteMask;
     private int excludedMask;
 
+    // The highest shared index of this campaign's votes, and its voter.
+    private long sharedIndex;
+    private int sharingMask;
+
     public Election(ReplicaContext context) {
         this.context = context;
         startTimer();
@@ -80,6 +87,23 @@ public final class Election {
                 && context.isHardStateDurable()
                 && !context.checkpoints.isFetching()
                 && context.getConfiguration().isMajority(voteMask & ~excludedMask);
+    }
+
+    /**
+     * Commits what the winner and a voter hold of the preceding epoch, if that has committed before. No epoch lies between, so every later owner has
+     * those entries, and the new one need not wait for a commit of its own ({@code journal/design/faster-elections.md}).
+     */
+    public void commitSharedEntries() {
+        RaftLog log = context.log;
+        Configuration configuration = context.getConfiguration();
+        if (sharedIndex > log.getCommitIndex()
+                && sharedIndex <= log.getDurableIndex()
+                && log.getPosition(log.getCommitIndex()).epoch() == campaignEpoch - 1
+                && log.configurations.getLatestIndex() <= log.getCommitIndex()
+                && !configuration.isJoint()
+                && configuration.isCommitQuorum(context.getOwnMask() | (sharingMask & ~excludedMask))) {
+            log.advanceCommitIndex(sharedIndex);
+        }
     }
 
     public void stopCampaign() {
@@ -130,7 +154,7 @@ public final class Election {
     public long poll() {
         long activeNanos = context.activeNanos;
         if (isVoteUnsynced) {
-            // No peer learns of a vote before it is durable, so the timeout starts then.
+            // A vote counts only once it is durable, so the timeout starts then.
             resetTimeout();
             isVoteUnsynced = !context.isHardStateDurable();
         }
@@ -154,7 +178,7 @@ public final class Election {
         if (isPreVoting && hasPreVoteMajority()) {
             startCampaign();
         }
-        if (isCampaigning() && activeNanos >= retransmitNanos && context.isHardStateDurable()) {
+        if (isCampaigning() && activeNanos >= retransmitNanos) {
             retransmitNanos = activeNanos + retransmitIntervalNanos;
             retransmitIntervalNanos = Math.min(2 * retransmitIntervalNanos, context.options.heartbeatNanos());
             VoteRequest request = new VoteRequest(
@@ -176,12 +200,13 @@ public final class Election {
                 : delayNanos;
     }
 
-    /** Enters the next epoch as a candidate. Requests go out once the replica's own vote is durable. */
+    /** Enters the next epoch as a candidate. Requests go out while the replica syncs its own vote; {@link #hasWon} waits for that. */
     public void startCampaign() {
         stopCampaign();
         campaignEpoch = context.getEpoch() + 1;
         voteMask = context.getOwnMask();
         excludedMask = 0;
+        sharedIndex = 0;
         retransmitNanos = context.activeNanos;
         retransmitIntervalNanos = context.options.heartbeatNanos();
         saveVote(campaignEpoch, context.nodeId);
@@ -207,7 +232,8 @@ public final class Election {
                 stopCampaign();
                 saveVote(context.getEpoch(), candidateId);
             }
-            context.sendWhenDurable(candidateId, new Vote(context.getEpoch(), false, request.incarnation()));
+            context.sendWhenDurable(
+                    candidateId, new Vote(context.getEpoch(), false, request.incarnation(), findSharedIndex(request)));
         } else if (context.getOwnerNodeId() == NO_NODE && dependsOnOwnVote(candidateId)) {
             // This epoch can have no owner, so nothing is gained by waiting for the timeout.
             expireTimeout();
@@ -222,7 +248,20 @@ public final class Election {
             preVoterIds.add(voterId);
         } else if (campaignEpoch == vote.epoch()) {
             voteMask |= context.getConfiguration().getMask(voterId);
+            if (vote.sharedIndex() > sharedIndex) {
+                sharedIndex = vote.sharedIndex();
+                sharingMask = context.getConfiguration().getMask(voterId);
+            }
         }
+    }
+
+    /** The log of {@code request} is at least as up to date as this replica's. */
+    private long findSharedIndex(VoteRequest request) {
+        LogPosition last = context.log.getLastPosition();
+        return last.epoch() == request.epoch() - 1
+                        && context.host.getFeatureGate().isActive(Feature.SHARED_INDEX_IN_VOTES)
+                ? last.index()
+                : 0;
     }
 
     private void answerPreVote(int candidateId, VoteRequest request) {
@@ -250,7 +289,7 @@ public final class Election {
                 expireTimeout();
             }
         } else if (!outranksCandidate || !(isPreVoting || (blamesOwner() && context.canCampaign()))) {
-            context.send(candidateId, new Vote(context.getEpoch(), true, request.incarnation()));
+            context.send(candidateId, new Vote(context.getEpoch(), true, request.incarnation(), 0));
         }
     }
 

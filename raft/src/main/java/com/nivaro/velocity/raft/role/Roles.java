@@ -102,6 +102,7 @@ public final class Roles {
             }
             return deadlineNanos;
         }
+        election.commitSharedEntries();
         election.stopCampaign();
         role = new OwnerRole(context, handover);
         context.setOwner(context.nodeId);

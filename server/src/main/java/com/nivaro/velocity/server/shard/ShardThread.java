@@ -71,6 +71,9 @@ public final class ShardThread implements ShardHost {
 
     private static final int MAX_WRITES_PER_SECOND = 10_000;
 
+    /** An election is a chain of about eight messages and syncs, each of which waits for a tick. */
+    private static final long ELECTION_TICK_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private record PeerShard(int nodeId, int shardIndex) {}
@@ -487,7 +490,7 @@ public final class ShardThread implements ShardHost {
         }
         long deadlineNanos = shard.poll();
         if (loadMeter.isBusy() && !shard.hasDueWork()) {
-            loop.requestTick(loadMeter.getTickNanos());
+            loop.requestTick(shard.isChangingOwner(nowNanos) ? ELECTION_TICK_NANOS : loadMeter.getTickNanos());
         }
         log.submitBatch();
         deadlineNanos = Math.min(deadlineNanos, links.flushLinks(nowNanos, batcher));
