@@ -46,4 +46,7 @@ On those four CPUs, 600 clients at 1,000/s replaced 2,400 reset connections in 8
 - A client that loses its zone's replica sends to other zones, one packet per request. The delay line forwards about 150,000 packets per second and zone, which suffices for one zone's clients but not for all.
 - A reconnection costs about 40 µs on the node's one acceptor, 90 on a shard and 170 on the client, mostly in the kernel (on a busy machine).
 
+A profile of the light clients' I/O thread has 43% in the kernel and no Java method above 3%. Against the stub, in simultaneous pairs of 67 clients, none of Netty's pooled allocator, huge pages for the heap and the parallel
+collector changed the cost by more than 5%.
+
 Not built: a caller that writes to an idle socket itself, which saves a real client a wake-up but changes nothing for the nodes.
