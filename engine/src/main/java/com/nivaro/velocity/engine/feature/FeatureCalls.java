@@ -124,7 +124,7 @@ final class FeatureCalls {
 
     /** Reads a {@link PeerMessageType#RETURNED_QUERIES}. */
     void receiveReturnedQueries(ByteReader body) {
-        if (queries.trySendQueries(context.readPartition(body), body.readByte(), KeyQueries.UNKNOWN_INSTANT, body)) {
+        if (queries.trySendQueries(context.readPartition(body), body.readByte(), body)) {
             return;
         }
         while (body.hasRemaining()) {
@@ -138,7 +138,7 @@ final class FeatureCalls {
 
     /** Sends the new queries and the responses that are due, after the replicas have been polled. Returns the next deadline. */
     long poll(long nowNanos) {
-        queries.sendMessages(nowNanos);
+        queries.sendMessages();
         if (!respondedCalls.isEmpty()) {
             frames.wrap(responses.getArray(), 0, responses.getSize());
             for (FeatureCall call : respondedCalls) {

@@ -15,13 +15,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Collects a shard's queries for secondary keys, and sends those of one poll for one partition as one message. A {@link
  * PeerMessageType#KEY_QUERIES} has a {@code var} partition of the sending shard, to which replies are addressed, the {@code
- * u8} number of zones that were tried before, an {@code i64} instant of the sender's monotonic clock by which all calls had arrived,
- * and {@link KeyQuery}s.
+ * u8} number of zones that were tried before, and {@link KeyQuery}s.
  */
 final class KeyQueries {
-    /** An instant of arrival that bounds nothing. */
-    static final long UNKNOWN_INSTANT = Long.MAX_VALUE;
-
     private static final int MAX_MESSAGE_BYTES = 32 * 1024;
 
     private final ShardContext context;
@@ -56,16 +52,16 @@ final class KeyQueries {
                 message);
         ownPartition = call.partition;
         if (message.getSize() >= MAX_MESSAGE_BYTES) {
-            sendMessages(UNKNOWN_INSTANT);
+            sendMessages();
         }
     }
 
     /** A query that reaches no replica is lost, and its call ends at its timeout. */
-    void sendMessages(long arrivalNanos) {
+    void sendMessages() {
         for (int index = 0; index < openPartitions.size(); index++) {
             int partition = openPartitions.getInt(index);
             ByteWriter message = Objects.requireNonNull(messagesByPartition[partition]);
-            trySendQueries(partition, 0, arrivalNanos, new ByteReader(message.getArray(), 0, message.getSize()));
+            trySendQueries(partition, 0, new ByteReader(message.getArray(), 0, message.getSize()));
             message.clear();
         }
         openPartitions.clear();
@@ -75,7 +71,7 @@ final class KeyQueries {
      * Sends {@code queries}, which is not advanced, to a replica of {@code partition}. It tries the zones in turn from this
      * node's own, and skips the first {@code triedZoneCount}. Returns false if no other is connected.
      */
-    boolean trySendQueries(int partition, int triedZoneCount, long arrivalNanos, ByteReader queries) {
+    boolean trySendQueries(int partition, int triedZoneCount, ByteReader queries) {
         ClusterLayout layout = context.getLayout();
         int ownNodeId = context.config().nodeId();
         int ownZoneIndex = layout.findNode(ownNodeId) == null ? 0 : layout.getZoneIndex(ownNodeId);
@@ -87,7 +83,6 @@ final class KeyQueries {
                         .beginMessage(PeerMessageType.KEY_QUERIES, nodeId, partition)
                         .writeVarLong(ownPartition)
                         .writeByte(count)
-                        .writeLong(arrivalNanos)
                         .writeBytes(queries.getArray(), queries.getOffset(), queries.getRemaining());
                 context.messenger().endMessage();
                 return true;

@@ -45,21 +45,15 @@ final class KeyQueryResponder {
 
     private static final int MAX_MESSAGE_BYTES = 128 * 1024;
 
-    /** Every call of {@code queries} had begun by {@code callNanos}. */
     private record Batch(
-            int partition,
-            int originNodeId,
-            int originPartition,
-            int triedZoneCount,
-            long callNanos,
-            List<KeyQuery> queries) {
-        Batch withQueries(List<KeyQuery> newQueries, long newCallNanos) {
-            return new Batch(partition, originNodeId, originPartition, triedZoneCount, newCallNanos, newQueries);
+            int partition, int originNodeId, int originPartition, int triedZoneCount, List<KeyQuery> queries) {
+        Batch withQueries(List<KeyQuery> newQueries) {
+            return new Batch(partition, originNodeId, originPartition, triedZoneCount, newQueries);
         }
     }
 
-    /** Queries that have a preliminary reply. {@code round} started after their arrival. */
-    private record HeldBatch(Batch batch, long round, long deadlineNanos) {}
+    /** Queries that got a preliminary reply at {@code callNanos}. Their calls began before that, and before {@code round}. */
+    private record HeldBatch(Batch batch, long callNanos, long round, long deadlineNanos) {}
 
     private final ShardContext context;
     private final SourceProofs proofs;
@@ -81,15 +75,12 @@ final class KeyQueryResponder {
     void receiveQueries(int fromNodeId, int partition, ByteReader body) {
         int originPartition = context.readPartition(body);
         int triedZoneCount = body.readByte();
-        long arrivalNanos = body.readLong();
-        // Only the shards of one node share a clock.
-        long callNanos = fromNodeId == context.config().nodeId() ? arrivalNanos : KeyQueries.UNKNOWN_INSTANT;
         while (body.hasRemaining()) {
             List<KeyQuery> queries = new ArrayList<>(4);
             while (body.hasRemaining() && queries.size() < PREFETCH_COUNT) {
                 queries.add(KeyQuery.read(context, body));
             }
-            batches.add(new Batch(partition, fromNodeId, originPartition, triedZoneCount, callNanos, queries));
+            batches.add(new Batch(partition, fromNodeId, originPartition, triedZoneCount, queries));
         }
     }
 
@@ -146,14 +137,13 @@ final class KeyQueryResponder {
             returnBatch(batch);
             return;
         }
-        long callNanos = Math.min(batch.callNanos, nowNanos);
-        long commonMillis = reader.measureStalenessMillis(callNanos);
+        long commonMillis = reader.measureStalenessMillis(nowNanos);
         boolean measuresEachKey = commonMillis > TARGET_STALENESS_MILLIS
-                && reader.measureProofAgeMillis(callNanos) <= MAX_IMPROVABLE_STALENESS_MILLIS;
+                && reader.measureProofAgeMillis(nowNanos) <= MAX_IMPROVABLE_STALENESS_MILLIS;
         List<KeyQuery> heldQueries = new ArrayList<>();
         for (KeyQuery query : batch.queries) {
             long stalenessMillis =
-                    measuresEachKey ? reader.measureStalenessMillis(query.key(), callNanos) : commonMillis;
+                    measuresEachKey ? reader.measureStalenessMillis(query.key(), nowNanos) : commonMillis;
             boolean isHeld = stalenessMillis > TARGET_STALENESS_MILLIS
                     && (stalenessMillis <= MAX_IMPROVABLE_STALENESS_MILLIS || nowNanos < firstRoundDeadlineNanos);
             addReply(batch, query, reader, stalenessMillis, !isHeld);
@@ -164,7 +154,8 @@ final class KeyQueryResponder {
         sendReplies(batch, reader);
         if (!heldQueries.isEmpty()) {
             heldBatches.add(new HeldBatch(
-                    batch.withQueries(heldQueries, callNanos),
+                    batch.withQueries(heldQueries),
+                    nowNanos,
                     proofs.requestRound(),
                     Math.max(nowNanos + MAX_HOLD_NANOS, firstRoundDeadlineNanos)));
         }
@@ -179,13 +170,13 @@ final class KeyQueryResponder {
             return true;
         }
         boolean hasTimedOut = nowNanos >= held.deadlineNanos;
-        if (!hasTimedOut && reader.measureProofAgeMillis(batch.callNanos) > TARGET_STALENESS_MILLIS) {
+        if (!hasTimedOut && reader.measureProofAgeMillis(held.callNanos) > TARGET_STALENESS_MILLIS) {
             return false;
         }
         batch.queries.removeIf(query -> {
             long stalenessMillis = reader.isConfirmed(query.key(), held.round)
                     ? 0
-                    : reader.measureStalenessMillis(query.key(), batch.callNanos);
+                    : reader.measureStalenessMillis(query.key(), held.callNanos);
             boolean isDue = hasTimedOut || stalenessMillis <= TARGET_STALENESS_MILLIS;
             if (isDue) {
                 addReply(batch, query, reader, stalenessMillis, true);
