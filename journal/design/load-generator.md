@@ -135,7 +135,7 @@ Three nodes of 7 CPUs on tmpfs, six sender CPUs, a quiet machine, 12 s from empt
 | A short time slice | 0.30% | 0.54; 3.4; 10.8 | 0.56% | 4.07 | 0.3 |
 | Also nice -15, and so for the VM thread and the progress thread | 0.06% | 0.31; 2.8; 10.3 | 0.25% | 3.49 | 3.8, of which 3.2 to reach it |
 
-**Neither run is valid**, and the hosts differed, so the cost is no gain. We found three causes. The first is shown above; the fixes of the other two were not run on a quiet machine.
+**Neither run is valid**, and the hosts differed, so the cost is no gain. We found three causes. The first is shown above; with all three fixes, one run under the profiler with 1.2% of steal still had a p99.9 of 4.1 ms, at 4.4 µs.
 
 | Cause | Evidence | Change |
 |---|---|---|

@@ -80,7 +80,7 @@ The pages stay huge across collections. `ClusterBenchmark` with 48 replicas per 
 | The serial collector on huge pages, whose pauses rule it out | 18.8 |
 
 Real nodes with 192 partitions, huge pages and compact headers took 38.9 µs in all and 32.5 on the shards, against 27.1 and 19.0 for 12 partitions with neither and under the profiler: still **43% more**.
-Such shards now also get the [longer tick](tick.md#a-longer-tick-for-a-shard-that-is-short-of-cpu), which that run did not have.
+The [longer tick](tick.md#a-longer-tick-for-a-shard-that-is-short-of-cpu) would save a few more microseconds for up to 3 ms, but those shards were too little busy to get it.
 
 So the count has two defaults. The shipped `node.yaml` has 48, because a real cluster cannot change it. Local clusters keep shards × nodes, and so do the published figures.
 A shard's replicas share the memory of eight checkpoints; its cost in merges was not measured.

@@ -43,8 +43,8 @@ of the time in `recv`. And a replica drops the entries that all peers have, whic
 
 ## A longer tick for a shard that is short of CPU
 
-At 1,000,000/s shards were 71% busy, with 192 partitions 68 to 76%, and with the scorer 70 to 85%. There the fixed cost of iterations buys no latency, because it adds to the queueing.
-`LoadMeter` doubles the tick once a shard has used 60% of its CPU for about a second, and halves it again below 42%. The measure is CPU time and not events, because a scorer's event costs several times as much.
+At 1,000,000/s shards were 71% busy, with 192 partitions 68 to 76%, and with the scorer 70 to 85%. Near saturation the fixed cost of iterations buys no latency, because it adds to the queueing.
+`LoadMeter` doubles the tick once a shard has used 80% of its CPU for about a second, and halves it again below 60%. The measure is CPU time and not events, because a scorer's event costs several times as much.
 At 250,000/s with 12 partitions shards are 40% busy, so nothing changes there.
 
 | Evidence | Gain |
@@ -53,7 +53,9 @@ At 250,000/s with 12 partitions shards are 40% busy, so nothing changes there.
 | Three engines without sockets, batches of 1,000,000/s, paired runs | 11% of the engine's time |
 | Three nodes of one shard with 48 partitions at 50,000/s, on four saturated CPUs, one run each | Shards 32.2 to 29.5 µs |
 
-Its effect on p99.9 at 1,000,000/s was not measured when it was added. Only two lengths exist, so that a node's shards still share every long tick.
+The first thresholds were 60% and 42%, which was a wrong guess. One run at 1,000,000/s then had the long tick throughout, with shards 74% busy, a window of 45 s, the profiler and 1.2% of steal. Its median was 8.8 ms instead of
+about 5.6, and its p99.9 in quiet seconds no better, at 15 to 20 ms. An iteration of 1.1 ms and a link of 1 ms probably take two long ticks per hop. So the long tick is now only for shards that would otherwise come close to saturation.
+No alternating runs have compared the two ticks there. Only two lengths exist, so that a node's shards still share every long tick.
 
 ## What stands in the way
 

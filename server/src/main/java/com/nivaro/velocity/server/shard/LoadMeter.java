@@ -18,9 +18,9 @@ final class LoadMeter {
     /** Lower, so that a steady load does not switch the tick on and off. */
     private static final long IDLE_RATE = 15_000;
 
-    private static final double LONG_TICK_UTILIZATION = 0.6;
+    private static final double LONG_TICK_UTILIZATION = 0.8;
     /** Lower by more than the long tick saves. */
-    private static final double SHORT_TICK_UTILIZATION = 0.42;
+    private static final double SHORT_TICK_UTILIZATION = 0.6;
 
     /** The backlog of a failover or a stall ends before it changes the tick. */
     private static final double TIME_CONSTANT_NANOS = TimeUnit.SECONDS.toNanos(1);

@@ -32,15 +32,15 @@ class LoadMeterTest {
 
     @Test
     void keepsTheLongTickUntilTheShardHasMoreIdleTimeThanThatSaves() {
+        assertThat(runLoad(100_000, 75, 5_000)).isEqualTo(LoadMeter.TICK_NANOS);
+        assertThat(runLoad(100_000, 90, 5_000)).isEqualTo(LoadMeter.LONG_TICK_NANOS);
+        assertThat(runLoad(100_000, 65, 5_000)).isEqualTo(LoadMeter.LONG_TICK_NANOS);
         assertThat(runLoad(100_000, 55, 5_000)).isEqualTo(LoadMeter.TICK_NANOS);
-        assertThat(runLoad(100_000, 70, 5_000)).isEqualTo(LoadMeter.LONG_TICK_NANOS);
-        assertThat(runLoad(100_000, 45, 5_000)).isEqualTo(LoadMeter.LONG_TICK_NANOS);
-        assertThat(runLoad(100_000, 35, 5_000)).isEqualTo(LoadMeter.TICK_NANOS);
     }
 
     @Test
     void keepsTheShortTickThroughABriefBacklog() {
-        runLoad(100_000, 40, 5_000);
+        runLoad(100_000, 70, 5_000);
         assertThat(runLoad(100_000, 100, 300)).isEqualTo(LoadMeter.TICK_NANOS);
     }
 
