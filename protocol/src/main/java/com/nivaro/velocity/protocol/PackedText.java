@@ -116,6 +116,12 @@ public final class PackedText {
 
     /** Returns the end of the text that starts at {@code offset}. */
     public static int findEnd(byte[] array, int offset) {
+        if (offset < array.length && array[offset] >= 0) {
+            int end = offset + 1 + getContentSize(array[offset]);
+            if (end <= array.length) {
+                return end;
+            }
+        }
         ByteReader reader = new ByteReader(array, offset, array.length - offset);
         skip(reader);
         return reader.getOffset();

@@ -11,6 +11,10 @@ final class ForwardedRequests {
     private long nextSequence;
     private long bodyBytes;
 
+    /** Keeps the compiler from removing loads that only fill the cache. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
+
     long getFirstSequence() {
         return firstSequence;
     }
@@ -34,6 +38,16 @@ final class ForwardedRequests {
         }
         writes[getSlot(nextSequence++)] = write;
         bodyBytes += write.body().length;
+    }
+
+    /** Overlaps the cache misses of removing {@code count} writes from {@code sequence} on. */
+    void prefetchWrites(long sequence, int count) {
+        long sink = 0;
+        for (int index = 0; index < count; index++) {
+            ForwardedWrite write = writes[getSlot(sequence + index)];
+            sink += write == null ? 0 : write.body().length + write.request().id();
+        }
+        prefetchSink = sink;
     }
 
     /** Returns null if the write has been removed before. */

@@ -13,6 +13,7 @@ import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.LittleEndian;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.raft.RaftReplica;
@@ -103,6 +104,11 @@ public final class WriteForwarder {
         long epoch = body.readVarLong();
         long index = body.readVarLong();
         int commandCount = readBoundedInt(body, EntryProposer.MAX_ENTRY_BYTES);
+        if (body.getRemaining() > Long.BYTES) {
+            // Most writes are logged in the order of their sequence numbers.
+            requests.prefetchWrites(
+                    LittleEndian.getLong(body.getArray(), body.getOffset()), body.getRemaining() / (Long.BYTES + 1));
+        }
         EntryAnswers answers = null;
         while (body.hasRemaining()) {
             long sequence = body.readLong();

@@ -436,6 +436,12 @@ public final class ColumnStore implements AutoCloseable {
         return results;
     }
 
+    /** Returns {@link #getResults} for a caller that loads those of {@code asOf} from the store. There must be no table. */
+    long[] beginResults(long asOf) {
+        resultTime = asOf;
+        return results;
+    }
+
     int getResultIndex(int column) {
         return 2 * slotByColumn[column];
     }

@@ -27,6 +27,7 @@ import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A partition's version of the schema, the windows of its key names, and their inputs since the last checkpoint. */
 public final class PartitionWindows implements AutoCloseable {
@@ -68,6 +69,9 @@ public final class PartitionWindows implements AutoCloseable {
 
     /** By stream and layout id, an index in {@link #windows}. */
     private int[][] indexByLayout = {};
+
+    /** By index in {@link #windows}; null for a layout that only inputs use. */
+    private @Nullable PlainKey[] plainKeys = {};
 
     private KeyWindows[] currentWindows = {};
 
@@ -129,6 +133,10 @@ public final class PartitionWindows implements AutoCloseable {
                 .distinct()
                 .toList();
         windows = withEarlierLayouts.toArray(KeyWindows[]::new);
+        plainKeys = new PlainKey[windows.length];
+        for (int index = 0; index < currentWindows.length; index++) {
+            plainKeys[index] = PlainKey.create(windows[index]);
+        }
         Map<KeyWindows, Integer> indexByWindows = new HashMap<>();
         withEarlierLayouts.forEach(layout -> indexByWindows.put(layout, indexByWindows.size()));
         indexByLayout = layoutsByStream.stream()
@@ -392,6 +400,11 @@ public final class PartitionWindows implements AutoCloseable {
     }
 
     private long addToWindows(byte[] array, int end, WindowOperation key, long logTime) {
+        PlainKey plainKey = plainKeys[key.windowsIndex];
+        long expiryTime = plainKey == null ? PlainKey.NOT_APPLIED : plainKey.applyInput(array, end, key, logTime);
+        if (expiryTime != PlainKey.NOT_APPLIED) {
+            return expiryTime;
+        }
         int keyEnd = key.keyOffset + key.keyLength;
         return windows[key.windowsIndex].applyInput(
                 key, content.wrap(array, keyEnd, end - keyEnd), logTime, hadActiveRulesAt);

@@ -138,7 +138,10 @@ public final class EntryApplier {
             components.progress().setKeepsValues(step.keepsValues);
             if (type == CommandType.APPEND) {
                 components.digest().startHashing();
-                streams.getEventApplier(step.streamId).applyAppend(payload, step.start, step.end, step.key, sink);
+                PlainAppends plain = step.keepsValues ? null : streams.findPlainAppends(step.streamId);
+                if (plain == null || !plain.tryApplyAppend(payload, step.start, step.end, step.key, sink)) {
+                    streams.getEventApplier(step.streamId).applyAppend(payload, step.start, step.end, step.key, sink);
+                }
             } else if (type == CommandType.GUARDED_APPEND) {
                 components.digest().startHashing();
                 streams.getDecisionApplier(step.streamId)

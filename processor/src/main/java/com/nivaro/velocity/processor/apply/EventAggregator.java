@@ -122,6 +122,12 @@ final class EventAggregator {
         }
     }
 
+    /** Returns null if new events need an input for their primary key. */
+    @Nullable
+    ReplayRanges findReplayRanges() {
+        return replayRanges;
+    }
+
     /** Corrects all keys of a stored event, at its own time, after an update of its mutable fields. */
     void correctEvent(byte[] recordKey, EventRecord record, FieldValues before, FieldValues after) {
         loadStoredKey(recordKey);

@@ -3,6 +3,7 @@ package com.nivaro.velocity.processor.apply;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.state.PartitionComponents;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The appliers of each stream, for the partition's current version of the schema. */
 public final class StreamAppliers {
@@ -10,6 +11,7 @@ public final class StreamAppliers {
     private EventApplier[] eventsByStream = {};
     private DecisionApplier[] decisionsByStream = {};
     private LocalKeyPrefetcher[] prefetchersByStream = {};
+    private @Nullable PlainAppends[] plainAppendsByStream = {};
 
     public StreamAppliers(PartitionComponents components) {
         this.components = components;
@@ -22,6 +24,11 @@ public final class StreamAppliers {
 
     public DecisionApplier getDecisionApplier(int streamId) {
         return decisionsByStream[streamId];
+    }
+
+    @Nullable
+    PlainAppends findPlainAppends(int streamId) {
+        return plainAppendsByStream[streamId];
     }
 
     LocalKeyPrefetcher getPrefetcher(int streamId) {
@@ -40,5 +47,12 @@ public final class StreamAppliers {
         prefetchersByStream = streams.stream()
                 .map(stream -> new LocalKeyPrefetcher(stream, components.windows()))
                 .toArray(LocalKeyPrefetcher[]::new);
+        plainAppendsByStream = new PlainAppends[streams.size()];
+        for (StreamDefinition stream : streams) {
+            plainAppendsByStream[stream.id()] = PlainAppends.create(
+                    stream,
+                    components,
+                    eventsByStream[stream.id()].getAggregator().findReplayRanges());
+        }
     }
 }

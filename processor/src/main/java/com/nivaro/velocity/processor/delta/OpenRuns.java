@@ -43,6 +43,9 @@ final class OpenRuns {
     private final CRC32C runChecksum = new CRC32C();
     private final DeltaRun header = new DeltaRun();
     private final ByteWriter content = new ByteWriter();
+    /** The deltas of the run that is being closed. */
+    private final ByteWriter runContent = new ByteWriter();
+
     private int[] deltas = new int[8 * DELTA_FIELDS];
     private int[] runs = new int[8 * RUN_FIELDS];
     private int contentEnd;
@@ -108,6 +111,7 @@ final class OpenRuns {
 
     /** Numbers the deltas, writes a {@link RunEntry} for each run, and starts again with none. */
     void closeRuns(boolean hasChecksums, ByteWriter entries) {
+        content.truncate(content.reserveBytes(ByteWriter.PADDING_BYTES));
         for (int run = 0; run < runsEnd; run += RUN_FIELDS) {
             int destination = runs[run + DESTINATION];
             header.type = DeltaType.fromCode(runs[run + TYPE]);
@@ -119,8 +123,9 @@ final class OpenRuns {
             setLastSequence(destination, header.lastSequence);
             destinations[destination * DESTINATION_FIELDS + RUN_END] = 0;
             header.previousChecksum = getChecksum(destination);
+            gatherDeltas(run);
             if (hasChecksums) {
-                setChecksum(destination, computeChecksum(header.previousChecksum, run));
+                setChecksum(destination, computeChecksum(header.previousChecksum));
             }
             // A replica that has reached the offset of a run with a checksum must have that run.
             header.checksum = runs[run + OFFSET_INCREASE] < 0 ? DeltaRun.NO_CHECKSUM : getChecksum(destination);
@@ -132,12 +137,17 @@ final class OpenRuns {
         content.clear();
     }
 
-    private int computeChecksum(int previousChecksum, int run) {
-        runChecksum.reset();
+    private void gatherDeltas(int run) {
+        runContent.clear();
         int delta = runs[run + FIRST_DELTA];
         for (int index = 0; index < runs[run + COUNT]; index++, delta = deltas[delta + NEXT]) {
-            runChecksum.update(content.getArray(), deltas[delta + START], deltas[delta + LENGTH]);
+            runContent.writePaddedBytes(content.getArray(), deltas[delta + START], deltas[delta + LENGTH]);
         }
+    }
+
+    private int computeChecksum(int previousChecksum) {
+        runChecksum.reset();
+        runChecksum.update(runContent.getArray(), 0, runContent.getSize());
         int checksum = 31 * previousChecksum + (int) runChecksum.getValue();
         return checksum == DeltaRun.NO_CHECKSUM ? 1 : checksum;
     }
@@ -161,16 +171,15 @@ final class OpenRuns {
         int count = header.deltaCount;
         int fingerprintBytes = count <= Character.MAX_VALUE / Character.BYTES ? count * Character.BYTES : 0;
         int start = entries.reserveBytes(RunEntry.PREFIX_BYTES + fingerprintBytes);
-        int end = header.writeHeader(entries).writeVarLong(runs[run + BYTES]).reserveBytes(runs[run + BYTES]);
+        int end = header.writeHeader(entries)
+                .writeVarLong(runs[run + BYTES])
+                .writeBytes(runContent.getArray(), 0, runContent.getSize())
+                .getSize();
         byte[] array = entries.getArray();
         int delta = runs[run + FIRST_DELTA];
-        for (int index = 0; index < count; index++, delta = deltas[delta + NEXT]) {
-            if (fingerprintBytes > 0) {
-                int fingerprintOffset = start + RunEntry.PREFIX_BYTES + index * Character.BYTES;
-                KeyFingerprints.putFingerprint(array, fingerprintOffset, (char) deltas[delta + FINGERPRINT]);
-            }
-            System.arraycopy(content.getArray(), deltas[delta + START], array, end, deltas[delta + LENGTH]);
-            end += deltas[delta + LENGTH];
+        for (int offset = 0; offset < fingerprintBytes; offset += Character.BYTES, delta = deltas[delta + NEXT]) {
+            KeyFingerprints.putFingerprint(
+                    array, start + RunEntry.PREFIX_BYTES + offset, (char) deltas[delta + FINGERPRINT]);
         }
         RunEntry.putPrefix(array, start, end - start, runs[run + DESTINATION], fingerprintBytes, header.lastSequence);
     }

@@ -25,7 +25,11 @@ public final class AppendCommand {
 
     /** Advances {@code body} from the end of the record key to the fields. An event without a time gets {@code logTime}. */
     public void readHeader(ByteReader body, long entryTime, long logTime) {
-        long header = body.readSignedVarLong();
+        loadHeader(body.readSignedVarLong(), entryTime, logTime);
+    }
+
+    /** Like {@link #readHeader}, for the value of its {@code signed}. */
+    public void loadHeader(long header, long entryTime, long logTime) {
         flags = (int) header;
         time = hasExplicitTime() ? entryTime + (header >> FLAG_BITS) : logTime;
     }

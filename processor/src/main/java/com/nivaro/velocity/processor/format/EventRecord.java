@@ -3,6 +3,7 @@ package com.nivaro.velocity.processor.format;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.VarWords;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -211,10 +212,13 @@ public record EventRecord(
     }
 
     private static void writeHeader(int flags, long time, long epoch, long offset, long logTime, ByteWriter value) {
-        value.writeByte(flags).writeVarLong(time).writeVarLong(epoch).writeVarLong(offset);
-        if ((flags & FLAG_LOG_TIME) != 0) {
-            value.writeSignedVarLong(logTime - time);
-        }
+        int start = value.reserveBytes(1 + 4 * VarWords.MAX_BYTES);
+        byte[] array = value.getArray();
+        array[start] = (byte) flags;
+        int end = VarWords.putVarLong(array, start + 1, time);
+        end = VarWords.putVarLong(array, end, epoch);
+        end = VarWords.putVarLong(array, end, offset);
+        value.truncate((flags & FLAG_LOG_TIME) == 0 ? end : VarWords.putSignedVarLong(array, end, logTime - time));
     }
 
     private static int getNewFlags(AppendCommand append) {

@@ -7,7 +7,8 @@ import java.util.function.BiConsumer;
 
 /** A growable, reusable output buffer for the encodings in {@code docs/internals/protocol.md}. Not thread-safe. */
 public final class ByteWriter {
-    private static final int MAX_VARLONG_BYTES = 10;
+    /** {@link #writePaddedBytes} may read this many bytes from its offset. */
+    public static final int PADDING_BYTES = 3 * Long.BYTES;
 
     private byte[] array;
     private int size;
@@ -83,12 +84,8 @@ public final class ByteWriter {
 
     /** Writes {@code value} as an unsigned LEB128 integer. It may change up to 7 bytes of the array beyond the size. */
     public ByteWriter writeVarLong(long value) {
-        ensureCapacity(MAX_VARLONG_BYTES);
-        if ((value & ~0x7FL) == 0) {
-            array[size++] = (byte) value;
-        } else {
-            writeWord(value);
-        }
+        ensureCapacity(VarWords.MAX_BYTES);
+        size = VarWords.putVarLong(array, size, value);
         return this;
     }
 
@@ -104,6 +101,23 @@ public final class ByteWriter {
     public ByteWriter writeBytes(byte[] source, int offset, int length) {
         int targetOffset = reserveBytes(length);
         System.arraycopy(source, offset, array, targetOffset, length);
+        return this;
+    }
+
+    /**
+     * Like {@link #writeBytes(byte[], int, int)}, and faster for a few bytes. {@code source} must have {@link #PADDING_BYTES}
+     * from {@code offset}, and as many bytes of the array beyond the size may change.
+     */
+    public ByteWriter writePaddedBytes(byte[] source, int offset, int length) {
+        if (length > PADDING_BYTES) {
+            return writeBytes(source, offset, length);
+        }
+        ensureCapacity(PADDING_BYTES);
+        byte[] target = array;
+        LittleEndian.putLong(target, size, LittleEndian.getLong(source, offset));
+        LittleEndian.putLong(target, size + Long.BYTES, LittleEndian.getLong(source, offset + Long.BYTES));
+        LittleEndian.putLong(target, size + 2 * Long.BYTES, LittleEndian.getLong(source, offset + 2 * Long.BYTES));
+        size += length;
         return this;
     }
 
@@ -131,22 +145,6 @@ public final class ByteWriter {
     /** Stores at {@code prefixOffset} the number of bytes written after the prefix. */
     public void endLengthPrefix(int prefixOffset) {
         LittleEndian.putInt(array, prefixOffset, size - prefixOffset - Integer.BYTES);
-    }
-
-    private void writeWord(long value) {
-        long groups = VarWords.splitGroups(value);
-        long remainder = value >>> VarWords.MAX_VALUE_BITS;
-        if (remainder != 0) {
-            writeLong(groups | VarWords.CONTINUATION_BITS);
-            array[size++] = (byte) remainder;
-            if (value < 0) {
-                array[size++] = 1;
-            }
-            return;
-        }
-        int lastByteBit = (Long.SIZE - 1 - Long.numberOfLeadingZeros(groups)) & -Byte.SIZE;
-        LittleEndian.putLong(array, size, groups | (VarWords.CONTINUATION_BITS & ((1L << lastByteBit) - 1)));
-        size += (lastByteBit >>> 3) + 1;
     }
 
     private void ensureCapacity(int length) {
