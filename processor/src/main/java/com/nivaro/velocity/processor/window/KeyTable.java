@@ -31,7 +31,7 @@ final class KeyTable {
     private int[] prefetchedHashes = {};
 
     private final int[] prefetchedIds = new int[WindowStore.MAX_PREFETCH_COUNT];
-    private final int[] foundIds = new int[WindowStore.MAX_PREFETCH_COUNT];
+    private final long[] foundIds = new long[WindowStore.MAX_PREFETCH_COUNT];
     private int prefetchedCount;
     private int prefetchedIndex;
     private long prefetchedFreedPageCount;
@@ -134,10 +134,16 @@ final class KeyTable {
         prefetchedCount = hashCount;
         prefetchedIndex = 0;
         prefetchedFreedPageCount = records.getFreedPageCount();
-        int foundCount = 0;
         for (int position = 0; position < hashCount; position++) {
-            int id = index.findKey(hashes[position], null);
-            prefetchedIds[position] = id;
+    prefetchedIds[position] = index.findInFirstBucket(hashes[position], prefetcher);
+}
+prefetcher.drainQueue();
+int foundCount = 0;
+for (int position = 0; position < hashCount; position++) {
+    if (prefetchedIds[position] == KeyIndex.IN_LATER_BUCKET) {
+        prefetchedIds[position] = index.findKey(hashes[position], null);
+    }
+    int id = prefetchedIds[position];
             foundIds[foundCount] = id;
             foundCount += Integer.signum(id);
         }

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.window;
 
+import static com.nivaro.velocity.processor.memory.RawMemory.getLong;
 import static com.nivaro.velocity.processor.memory.RawMemory.getInt;
 import static com.nivaro.velocity.processor.memory.RawMemory.putInt;
 import static com.nivaro.velocity.processor.memory.RawMemory.putLong;
@@ -44,7 +45,11 @@ final class RecordPool {
     private long[] handles = {};
     private int[] usedCounts = {};
     private int[] freeListHeads = {};
-    private int cachedCount;
+    /** Keeps the compiler from removing loads that only fill the cache. */
+@SuppressWarnings("UnusedVariable")
+private long prefetchSink;
+
+private int cachedCount;
     private int firstPageCapacity;
 
     /** Every page before it is full. */
@@ -85,17 +90,28 @@ final class RecordPool {
         return pages[2 * page + 1];
     }
 
-    /** Queues the whole records of the first {@code count} of {@code ids}. Its loop is short, so the loads of {@link #pages} overlap. */
-    void prefetchRecords(int[] ids, int count, Prefetcher prefetcher) {
-        boolean isOneLine = CACHE_LINE_BYTES % recordBytes == 0;
-        for (int index = 0; index < count; index++) {
-            if (isOneLine) {
-                prefetcher.queueWord(getAddress(ids[index]));
-            } else {
-                prefetcher.queueRange(getAddress(ids[index]), recordBytes);
-            }
-        }
+    /**
+ * Loads the word at {@code offset} in the records whose ids the first {@code count} of {@code words} have from bit {@code
+ * shift} on. The loop is short, so the cache misses of {@link #pages} and of the records all overlap.
+ */
+void loadRecords(long[] words, int count, int shift, int offset) {
+    long sink = 0;
+    for (int index = 0; index < count; index++) {
+        sink += getLong(getAddress((int) (words[index] >>> shift)) + offset);
     }
+    prefetchSink = sink;
+}
+
+/** Loads or queues the whole records of the first {@code count} of {@code ids}. */
+void prefetchRecords(long[] ids, int count, Prefetcher prefetcher) {
+    if (CACHE_LINE_BYTES % recordBytes == 0) {
+        loadRecords(ids, count, 0, 0);
+        return;
+    }
+    for (int index = 0; index < count; index++) {
+        prefetcher.queueRange(getAddress((int) ids[index]), recordBytes);
+    }
+}
 
     /** While this number is unchanged, every id that was valid still has an address. */
     long getFreedPageCount() {

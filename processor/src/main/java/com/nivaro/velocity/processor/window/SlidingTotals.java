@@ -65,7 +65,7 @@ final class SlidingTotals implements AutoCloseable {
         this.buffer = buffer;
         this.times = times;
         this.prefetcher = prefetcher;
-        queue = new ExpiryQueue(allocator, times);
+        queue = new ExpiryQueue(allocator, times, EntryCodec.ID_SHIFT);
         logTimeChecksums = new TimeChecksums(codec);
         readTimeChecksums = new TimeChecksums(codec);
         columnCount = codec.getColumnCount();
@@ -181,7 +181,7 @@ final class SlidingTotals implements AutoCloseable {
         if (!isScanPromising(cutoff)) {
             return false;
         }
-        int entryCount = queue.findEntries(cutoff, EntryCodec.ID_SHIFT, id, buffer);
+        int entryCount = queue.findEntries(cutoff, id, buffer);
         if (entryCount == ExpiryQueue.TOO_MANY_ENTRIES) {
             failedScanCutoff = cutoff;
             return false;
@@ -250,9 +250,7 @@ final class SlidingTotals implements AutoCloseable {
     }
 
     private void prefetchContents(int entryCount) {
-        for (int index = 0; index < entryCount; index++) {
-            prefetcher.queueWord(keys.getContent(EntryCodec.getId(buffer[index])) + LOG_TOTALS_OFFSET);
-        }
+        keys.getRecords().loadRecords(buffer, entryCount, EntryCodec.ID_SHIFT, KeyRecord.BYTES + LOG_TOTALS_OFFSET);
         prefetcher.drainQueue();
     }
 

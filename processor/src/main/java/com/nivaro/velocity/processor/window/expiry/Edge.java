@@ -9,8 +9,9 @@ final class Edge {
     static final long NO_TIME = Long.MIN_VALUE;
     static final int TOO_MANY_ENTRIES = -1;
 
-    private static final int MAX_LISTED_RUN_COUNT = 32;
+    private static final int MAX_LISTED_RUN_COUNT = 64;
     private static final int MAX_SCANNED_BYTES = 2048 * Long.BYTES;
+private static final int MAX_FILTERED_BYTES = 8192 * Long.BYTES;
 
     /** By run, the time of the first word at or after the cursor. */
     private final TimeHeap nextTimes = new TimeHeap();
@@ -100,7 +101,27 @@ final class Edge {
         return runCount < 0 ? TOO_MANY_ENTRIES : count;
     }
 
-    void addRun(int run, long address) {
+    /** Adds the entries ahead of this edge through the end time of {@code filter} to it. If they are too many, it adds everything. */
+void fillFilter(DueFilter filter) {
+    int runCount = listRunsThrough(filter.getEndTime());
+    long limit = Run.encodeMarker(filter.getEndTime()) ^ Long.MIN_VALUE;
+    long scannedBytes = 0;
+    for (int index = 0; index < runCount && scannedBytes <= MAX_FILTERED_BYTES; index++) {
+        long start = cursors[listedRuns[index]];
+        long cursor = start;
+        // Adding the markers too is cheaper than a branch, and they set about one bit.
+        for (long word = getLong(cursor); (word ^ Long.MIN_VALUE) <= limit; word = getLong(cursor)) {
+            filter.addEntry(word);
+            cursor += Long.BYTES;
+        }
+        scannedBytes += cursor - start;
+    }
+    if (runCount < 0 || scannedBytes > MAX_FILTERED_BYTES) {
+        filter.addAllPrefixes();
+    }
+}
+
+void addRun(int run, long address) {
         cursors[run] = address;
         nextTimes.setTime(run, Run.decodeTime(getLong(address)));
     }
