@@ -47,7 +47,7 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 | | Many partitions on a shard | [Spare partitions](design/spare-partitions.md) |
 | | Hundreds of light clients | [Many clients](design/many-clients.md) |
 | | Answering from the client's zone | [Local answers](design/local-answers.md) |
-| | Applying an event | [Apply path](design/apply-path.md) |
+| | Applying an event | [Apply path](design/apply-path.md), [plain appends](design/plain-appends.md) |
 | | Refusing writes under overload | [Write admission](design/write-admission.md) |
 | | Defining a log command | [Command handlers](design/command-handlers.md) |
 | | The definition of log commands | [Command handlers](design/command-handlers.md) |

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyIndex {
     public static final int NO_ID = RecordPool.NO_ID;
-public static final int IN_LATER_BUCKET = -1;
+    public static final int IN_LATER_BUCKET = -1;
 
     /** The keys are ordered by their positions, which are below this number. */
     public static final long POSITION_COUNT = SegmentDirectory.POSITION_COUNT;
@@ -59,28 +59,28 @@ public static final int IN_LATER_BUCKET = -1;
     }
 
     /**
- * Like {@link #findKey} with no key, but accesses only the bucket of {@link #prefetchBucket}. If the hash may be in the next
- * one, it queues that and returns {@link #IN_LATER_BUCKET}.
- */
-public int findInFirstBucket(int hash, Prefetcher prefetcher) {
-    if (keyCount == 0) {
-        return NO_ID;
+     * Like {@link #findKey} with no key, but accesses only the bucket of {@link #prefetchBucket}. If the hash may be in the next
+     * one, it queues that and returns {@link #IN_LATER_BUCKET}.
+     */
+    public int findInFirstBucket(int hash, Prefetcher prefetcher) {
+        if (keyCount == 0) {
+            return NO_ID;
+        }
+        int tag = encodeTag(hash);
+        long segment = directory.getAddress(getPosition(tag));
+        int offset = getHomeOffset(tag);
+        int slots = matchTags(segment + offset, tag);
+        if (slots != 0) {
+            return getId(segment + offset, numberOfTrailingZeros(slots));
+        }
+        if (!KeyBucket.hasOverflow(segment + offset)) {
+            return NO_ID;
+        }
+        prefetcher.queueWord(segment + getNextOffset(offset));
+        return IN_LATER_BUCKET;
     }
-    int tag = encodeTag(hash);
-    long segment = directory.getAddress(getPosition(tag));
-    int offset = getHomeOffset(tag);
-    int slots = matchTags(segment + offset, tag);
-    if (slots != 0) {
-        return getId(segment + offset, numberOfTrailingZeros(slots));
-    }
-    if (!KeyBucket.hasOverflow(segment + offset)) {
-        return NO_ID;
-    }
-    prefetcher.queueWord(segment + getNextOffset(offset));
-    return IN_LATER_BUCKET;
-}
 
-/** Returns the id of a key, or {@link #NO_ID}. A null {@code key} matches every record of the hash. */
+    /** Returns the id of a key, or {@link #NO_ID}. A null {@code key} matches every record of the hash. */
     public int findKey(int hash, @Nullable WindowKey key) {
         if (keyCount == 0) {
             return NO_ID;

@@ -135,15 +135,15 @@ final class KeyTable {
         prefetchedIndex = 0;
         prefetchedFreedPageCount = records.getFreedPageCount();
         for (int position = 0; position < hashCount; position++) {
-    prefetchedIds[position] = index.findInFirstBucket(hashes[position], prefetcher);
-}
-prefetcher.drainQueue();
-int foundCount = 0;
-for (int position = 0; position < hashCount; position++) {
-    if (prefetchedIds[position] == KeyIndex.IN_LATER_BUCKET) {
-        prefetchedIds[position] = index.findKey(hashes[position], null);
-    }
-    int id = prefetchedIds[position];
+            prefetchedIds[position] = index.findInFirstBucket(hashes[position], prefetcher);
+        }
+        prefetcher.drainQueue();
+        int foundCount = 0;
+        for (int position = 0; position < hashCount; position++) {
+            if (prefetchedIds[position] == KeyIndex.IN_LATER_BUCKET) {
+                prefetchedIds[position] = index.findKey(hashes[position], null);
+            }
+            int id = prefetchedIds[position];
             foundIds[foundCount] = id;
             foundCount += Integer.signum(id);
         }

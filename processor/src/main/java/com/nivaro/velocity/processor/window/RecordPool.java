@@ -1,7 +1,7 @@
 package com.nivaro.velocity.processor.window;
 
-import static com.nivaro.velocity.processor.memory.RawMemory.getLong;
 import static com.nivaro.velocity.processor.memory.RawMemory.getInt;
+import static com.nivaro.velocity.processor.memory.RawMemory.getLong;
 import static com.nivaro.velocity.processor.memory.RawMemory.putInt;
 import static com.nivaro.velocity.processor.memory.RawMemory.putLong;
 
@@ -46,10 +46,10 @@ final class RecordPool {
     private int[] usedCounts = {};
     private int[] freeListHeads = {};
     /** Keeps the compiler from removing loads that only fill the cache. */
-@SuppressWarnings("UnusedVariable")
-private long prefetchSink;
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
 
-private int cachedCount;
+    private int cachedCount;
     private int firstPageCapacity;
 
     /** Every page before it is full. */
@@ -91,27 +91,27 @@ private int cachedCount;
     }
 
     /**
- * Loads the word at {@code offset} in the records whose ids the first {@code count} of {@code words} have from bit {@code
- * shift} on. The loop is short, so the cache misses of {@link #pages} and of the records all overlap.
- */
-void loadRecords(long[] words, int count, int shift, int offset) {
-    long sink = 0;
-    for (int index = 0; index < count; index++) {
-        sink += getLong(getAddress((int) (words[index] >>> shift)) + offset);
+     * Loads the word at {@code offset} in the records whose ids the first {@code count} of {@code words} have from bit {@code
+     * shift} on. The loop is short, so the cache misses of {@link #pages} and of the records all overlap.
+     */
+    void loadRecords(long[] words, int count, int shift, int offset) {
+        long sink = 0;
+        for (int index = 0; index < count; index++) {
+            sink += getLong(getAddress((int) (words[index] >>> shift)) + offset);
+        }
+        prefetchSink = sink;
     }
-    prefetchSink = sink;
-}
 
-/** Loads or queues the whole records of the first {@code count} of {@code ids}. */
-void prefetchRecords(long[] ids, int count, Prefetcher prefetcher) {
-    if (CACHE_LINE_BYTES % recordBytes == 0) {
-        loadRecords(ids, count, 0, 0);
-        return;
+    /** Loads or queues the whole records of the first {@code count} of {@code ids}. */
+    void prefetchRecords(long[] ids, int count, Prefetcher prefetcher) {
+        if (CACHE_LINE_BYTES % recordBytes == 0) {
+            loadRecords(ids, count, 0, 0);
+            return;
+        }
+        for (int index = 0; index < count; index++) {
+            prefetcher.queueRange(getAddress((int) ids[index]), recordBytes);
+        }
     }
-    for (int index = 0; index < count; index++) {
-        prefetcher.queueRange(getAddress((int) ids[index]), recordBytes);
-    }
-}
 
     /** While this number is unchanged, every id that was valid still has an address. */
     long getFreedPageCount() {

@@ -107,31 +107,31 @@ class WindowStorePropertyTest {
     }
 
     /** Reads are a few milliseconds ahead of log time, and some events arrive just before they expire. */
-@Property(tries = 20, seed = "1", shrinking = ShrinkingMode.OFF)
-void matchesModelWhileReadsScanTheEntriesAfterLogTime(@ForAll long seed) {
-    var random = new SplittableRandom(seed);
-    long windowMillis = chooseValue(random, 30, 200);
-    int keyCount = 1 << random.nextInt(8, 14);
-    long eventsPerMilli = chooseValue(random, 2, 40, 400);
-    long logTime = 1_800_000_000_000L;
-    try (var checked = new CheckedStore(List.of(new WindowSpec(windowMillis, 2)), seed, -1)) {
-        for (int step = 0; step < 300; step++) {
-            logTime += random.nextInt(50) == 0 ? 25 : random.nextInt(3);
-            for (long count = eventsPerMilli; count > 0; count--) {
-                String key = "key " + random.nextInt(keyCount);
-                long eventTime = logTime - random.nextLong(chooseValue(random, 10, 10, windowMillis));
-                checked.addEvent(key, eventTime, logTime, random.nextInt(100) == 0, 1, generateValue(random, 1, 1));
-                if (random.nextInt(10) == 0) {
-                    checked.checkRead(key, logTime + random.nextInt(20));
+    @Property(tries = 20, seed = "1", shrinking = ShrinkingMode.OFF)
+    void matchesModelWhileReadsScanTheEntriesAfterLogTime(@ForAll long seed) {
+        var random = new SplittableRandom(seed);
+        long windowMillis = chooseValue(random, 30, 200);
+        int keyCount = 1 << random.nextInt(8, 14);
+        long eventsPerMilli = chooseValue(random, 2, 40, 400);
+        long logTime = 1_800_000_000_000L;
+        try (var checked = new CheckedStore(List.of(new WindowSpec(windowMillis, 2)), seed, -1)) {
+            for (int step = 0; step < 300; step++) {
+                logTime += random.nextInt(50) == 0 ? 25 : random.nextInt(3);
+                for (long count = eventsPerMilli; count > 0; count--) {
+                    String key = "key " + random.nextInt(keyCount);
+                    long eventTime = logTime - random.nextLong(chooseValue(random, 10, 10, windowMillis));
+                    checked.addEvent(key, eventTime, logTime, random.nextInt(100) == 0, 1, generateValue(random, 1, 1));
+                    if (random.nextInt(10) == 0) {
+                        checked.checkRead(key, logTime + random.nextInt(20));
+                    }
                 }
+                checked.checkRead("key " + random.nextInt(keyCount), logTime + random.nextInt(20));
+                checked.sweepOnce(logTime, logTime + random.nextInt(20));
             }
-            checked.checkRead("key " + random.nextInt(keyCount), logTime + random.nextInt(20));
-            checked.sweepOnce(logTime, logTime + random.nextInt(20));
         }
     }
-}
 
-private static long generateReadAhead(SplittableRandom random, long windowMillis) {
+    private static long generateReadAhead(SplittableRandom random, long windowMillis) {
         return random.nextLong(1 + chooseValue(random, 0, 5, windowMillis / 10, windowMillis));
     }
 

@@ -11,7 +11,7 @@ final class Edge {
 
     private static final int MAX_LISTED_RUN_COUNT = 64;
     private static final int MAX_SCANNED_BYTES = 2048 * Long.BYTES;
-private static final int MAX_FILTERED_BYTES = 8192 * Long.BYTES;
+    private static final int MAX_FILTERED_BYTES = 8192 * Long.BYTES;
 
     /** By run, the time of the first word at or after the cursor. */
     private final TimeHeap nextTimes = new TimeHeap();
@@ -102,26 +102,26 @@ private static final int MAX_FILTERED_BYTES = 8192 * Long.BYTES;
     }
 
     /** Adds the entries ahead of this edge through the end time of {@code filter} to it. If they are too many, it adds everything. */
-void fillFilter(DueFilter filter) {
-    int runCount = listRunsThrough(filter.getEndTime());
-    long limit = Run.encodeMarker(filter.getEndTime()) ^ Long.MIN_VALUE;
-    long scannedBytes = 0;
-    for (int index = 0; index < runCount && scannedBytes <= MAX_FILTERED_BYTES; index++) {
-        long start = cursors[listedRuns[index]];
-        long cursor = start;
-        // Adding the markers too is cheaper than a branch, and they set about one bit.
-        for (long word = getLong(cursor); (word ^ Long.MIN_VALUE) <= limit; word = getLong(cursor)) {
-            filter.addEntry(word);
-            cursor += Long.BYTES;
+    void fillFilter(DueFilter filter) {
+        int runCount = listRunsThrough(filter.getEndTime());
+        long limit = Run.encodeMarker(filter.getEndTime()) ^ Long.MIN_VALUE;
+        long scannedBytes = 0;
+        for (int index = 0; index < runCount && scannedBytes <= MAX_FILTERED_BYTES; index++) {
+            long start = cursors[listedRuns[index]];
+            long cursor = start;
+            // Adding the markers too is cheaper than a branch, and they set about one bit.
+            for (long word = getLong(cursor); (word ^ Long.MIN_VALUE) <= limit; word = getLong(cursor)) {
+                filter.addEntry(word);
+                cursor += Long.BYTES;
+            }
+            scannedBytes += cursor - start;
         }
-        scannedBytes += cursor - start;
+        if (runCount < 0 || scannedBytes > MAX_FILTERED_BYTES) {
+            filter.addAllPrefixes();
+        }
     }
-    if (runCount < 0 || scannedBytes > MAX_FILTERED_BYTES) {
-        filter.addAllPrefixes();
-    }
-}
 
-void addRun(int run, long address) {
+    void addRun(int run, long address) {
         cursors[run] = address;
         nextTimes.setTime(run, Run.decodeTime(getLong(address)));
     }

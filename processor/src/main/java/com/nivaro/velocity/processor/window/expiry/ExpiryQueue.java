@@ -25,11 +25,11 @@ public final class ExpiryQueue {
     private static final int PREFETCHED_BYTES = 128;
 
     /** How far beyond the cutoff of a search its filter reaches. */
-private static final long FILTER_LEAD_MILLIS = 16;
+    private static final long FILTER_LEAD_MILLIS = 16;
 
-private final SlabAllocator allocator;
-private final int prefixShift;
-private final DueFilter dueFilter;
+    private final SlabAllocator allocator;
+    private final int prefixShift;
+    private final DueFilter dueFilter;
     private final long[] times;
     private final Edge logEdge = new Edge();
     private final Edge readEdge = new Edge();
@@ -53,12 +53,12 @@ private final DueFilter dueFilter;
     private int runWordCount = MIN_RUN_WORD_COUNT;
 
     /**
- * Whenever an edge writes entries to a buffer, {@code times} receives their times at the same indexes. An entry's prefix is
- * its bits from {@code prefixShift} on.
- */
-public ExpiryQueue(SlabAllocator allocator, long[] times, int prefixShift) {
-this.prefixShift = prefixShift;
-dueFilter = new DueFilter(prefixShift);
+     * Whenever an edge writes entries to a buffer, {@code times} receives their times at the same indexes. An entry's prefix is
+     * its bits from {@code prefixShift} on.
+     */
+    public ExpiryQueue(SlabAllocator allocator, long[] times, int prefixShift) {
+        this.prefixShift = prefixShift;
+        dueFilter = new DueFilter(prefixShift);
         this.times = times;
         this.allocator = allocator;
     }
@@ -72,9 +72,9 @@ dueFilter = new DueFilter(prefixShift);
             builders[builderIndex] = builder;
         }
         builder.addEntry(time, entry);
-if (time <= dueFilter.getEndTime()) {
- dueFilter.addEntry(entry);
-}
+        if (time <= dueFilter.getEndTime()) {
+            dueFilter.addEntry(entry);
+        }
         builderMinimumTime = Math.min(builderMinimumTime, time);
         entryCount++;
         if (builder.getSize() >= runWordCount) {
@@ -104,20 +104,20 @@ if (time <= dueFilter.getEndTime()) {
 
     /**
      * Writes to {@code buffer} the entries from the log edge through {@code cutoff} that have {@code prefix}.
- * Returns their count, or {@link #TOO_MANY_ENTRIES} if it would have to read more than about 2,000.
+     * Returns their count, or {@link #TOO_MANY_ENTRIES} if it would have to read more than about 2,000.
      */
     public int findEntries(long cutoff, long prefix, long[] buffer) {
-if (cutoff > dueFilter.getEndTime()) {
-    dueFilter.reset(cutoff + FILTER_LEAD_MILLIS);
-    storeRunsThrough(dueFilter.getEndTime());
-    logEdge.fillFilter(dueFilter);
-}
-if (!dueFilter.mayContain(prefix)) {
-    return 0;
-}
-storeRunsThrough(cutoff);
-return logEdge.findEntries(cutoff, prefixShift, prefix, buffer);
-}
+        if (cutoff > dueFilter.getEndTime()) {
+            dueFilter.reset(cutoff + FILTER_LEAD_MILLIS);
+            storeRunsThrough(dueFilter.getEndTime());
+            logEdge.fillFilter(dueFilter);
+        }
+        if (!dueFilter.mayContain(prefix)) {
+            return 0;
+        }
+        storeRunsThrough(cutoff);
+        return logEdge.findEntries(cutoff, prefixShift, prefix, buffer);
+    }
 
     /** Moves the read edge over the entries through {@code cutoff} that fit in {@code buffer}. Returns their count. */
     public int advanceReadEdge(long cutoff, long[] buffer, Prefetcher prefetcher) {
