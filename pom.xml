@@ -20,6 +20,7 @@
     <module>object-store</module>
     <module>engine</module>
     <module>server</module>
+    <module>offline</module>
     <module>checker</module>
     <module>simulator</module>
     <module>testkit</module>

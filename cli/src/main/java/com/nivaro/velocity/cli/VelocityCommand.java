@@ -12,10 +12,12 @@ import com.nivaro.velocity.cli.admin.UpgradeCommand;
 import com.nivaro.velocity.cli.data.AppendCommand;
 import com.nivaro.velocity.cli.data.ConnectCommand;
 import com.nivaro.velocity.cli.data.DecideCommand;
+import com.nivaro.velocity.cli.data.ExportCommand;
 import com.nivaro.velocity.cli.data.GetCommand;
 import com.nivaro.velocity.cli.data.ImportCommand;
 import com.nivaro.velocity.cli.data.ListCommand;
 import com.nivaro.velocity.cli.data.OutcomesCommand;
+import com.nivaro.velocity.cli.data.ReplayCommand;
 import com.nivaro.velocity.cli.testing.BenchmarkCommand;
 import com.nivaro.velocity.cli.testing.ClusterCommand;
 import com.nivaro.velocity.cli.testing.DemoCommand;
@@ -45,6 +47,8 @@ import picocli.CommandLine.ScopeType;
             DecideCommand.class,
             OutcomesCommand.class,
             ImportCommand.class,
+            ExportCommand.class,
+            ReplayCommand.class,
             ConnectCommand.class,
             StatusCommand.class,
             SchemaCommand.class,

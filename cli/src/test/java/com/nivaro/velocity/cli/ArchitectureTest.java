@@ -48,6 +48,7 @@ class ArchitectureTest {
         "testkit, protocol client checker",
         "ingest, protocol client",
         "kafka, protocol client ingest",
+        "offline, protocol client ingest raft processor storage",
         "raft, protocol",
         "processor, protocol",
         "engine, protocol raft processor",
@@ -55,7 +56,7 @@ class ArchitectureTest {
         "migration, protocol raft processor storage",
         "objectstore, storage",
         "server, protocol transport client raft processor engine storage",
-        "cli, protocol client processor storage objectstore server testkit ingest kafka"
+        "cli, protocol client processor storage objectstore server testkit ingest kafka offline"
     })
     void modulesDependOnlyOnTheListedModules(String module, String allowedModules) {
         noClasses()
@@ -68,7 +69,19 @@ class ArchitectureTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"cli", "client", "engine", "processor", "protocol", "raft", "server", "storage", "testkit"})
+    @ValueSource(
+            strings = {
+                "cli",
+                "client",
+                "engine",
+                "offline",
+                "processor",
+                "protocol",
+                "raft",
+                "server",
+                "storage",
+                "testkit"
+            })
     void packagesHaveNoCycles(String module) {
         // Each package is a slice of its own, the module's root package included.
         slices().matching(ROOT + ".(**)")

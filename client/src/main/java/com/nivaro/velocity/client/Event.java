@@ -15,6 +15,7 @@ public final class Event {
     private final long timeMillis;
     private final @Nullable FieldValue fields;
     private final @Nullable Guard guard;
+    private final boolean hasMutableValues;
 
     /** The decision that guards the append. {@code recordedOutcome} is null if the decision runs. */
     record Guard(
@@ -22,7 +23,14 @@ public final class Event {
             @Nullable FieldValue parameters,
             @Nullable RecordedOutcome recordedOutcome) {}
 
-    private Event(String id, boolean hasTime, long timeMillis, @Nullable FieldValue fields, @Nullable Guard guard) {
+    private Event(
+            String id,
+            boolean hasTime,
+            long timeMillis,
+            @Nullable FieldValue fields,
+            @Nullable Guard guard,
+            boolean hasMutableValues) {
+        this.hasMutableValues = hasMutableValues;
         this.guard = guard;
         this.id = id;
         this.hasTime = hasTime;
@@ -32,25 +40,25 @@ public final class Event {
 
     /** Starts an event. Its stream, primary key and {@code id} identify it, and it takes effect at most once. */
     public static Event withId(String id) {
-        return new Event(Objects.requireNonNull(id, "id"), false, 0, null, null);
+        return new Event(Objects.requireNonNull(id, "id"), false, 0, null, null, false);
     }
 
     /** Sets the event's time in epoch milliseconds. The default is the time at which it is logged. */
     public Event withTime(long epochMillis) {
-        return new Event(id, true, epochMillis, fields, guard);
+        return new Event(id, true, epochMillis, fields, guard, hasMutableValues);
     }
 
     public Event with(String fieldName, String value) {
-        return new Event(id, hasTime, timeMillis, FieldValue.of(fieldName, value, fields), guard);
+        return new Event(id, hasTime, timeMillis, FieldValue.of(fieldName, value, fields), guard, hasMutableValues);
     }
 
     /** Sets an {@code int} or {@code timestamp} field. */
     public Event with(String fieldName, long value) {
-        return new Event(id, hasTime, timeMillis, FieldValue.of(fieldName, value, fields), guard);
+        return new Event(id, hasTime, timeMillis, FieldValue.of(fieldName, value, fields), guard, hasMutableValues);
     }
 
     public Event with(String fieldName, boolean value) {
-        return new Event(id, hasTime, timeMillis, FieldValue.of(fieldName, value, fields), guard);
+        return new Event(id, hasTime, timeMillis, FieldValue.of(fieldName, value, fields), guard, hasMutableValues);
     }
 
     /**
@@ -66,7 +74,8 @@ public final class Event {
                 fields,
                 guard == null
                         ? new Guard(decision, null, null)
-                        : new Guard(decision, guard.parameters(), guard.recordedOutcome()));
+                        : new Guard(decision, guard.parameters(), guard.recordedOutcome()),
+                hasMutableValues);
     }
 
     /** Sets a parameter of the decision, which must have been named. */
@@ -101,8 +110,20 @@ public final class Event {
         return withRecordedOutcome(new RecordedOutcome(reason, decisionId));
     }
 
+    /**
+     * Lets this event give values of mutable fields, as when history is loaded. They count from the event on. It needs
+     * the role {@code admin}, and a recorded outcome if it names a decision.
+     */
+    public Event withMutableValues() {
+        return new Event(id, hasTime, timeMillis, fields, guard, true);
+    }
+
     public String getId() {
         return id;
+    }
+
+    boolean hasMutableValues() {
+        return hasMutableValues;
     }
 
     boolean hasTime() {
@@ -129,7 +150,13 @@ public final class Event {
 
     private Event withRecordedOutcome(RecordedOutcome outcome) {
         Guard named = requireGuard();
-        return new Event(id, hasTime, timeMillis, fields, new Guard(named.decision(), named.parameters(), outcome));
+        return new Event(
+                id,
+                hasTime,
+                timeMillis,
+                fields,
+                new Guard(named.decision(), named.parameters(), outcome),
+                hasMutableValues);
     }
 
     private Guard requireGuard() {
@@ -146,6 +173,7 @@ public final class Event {
                 hasTime,
                 timeMillis,
                 fields,
-                new Guard(requireGuard().decision(), parameters, requireGuard().recordedOutcome()));
+                new Guard(requireGuard().decision(), parameters, requireGuard().recordedOutcome()),
+                hasMutableValues);
     }
 }

@@ -48,14 +48,19 @@ final class EventCalls {
             stream.getKeyIndex(include.get(index));
         }
         FieldCodec fields = stream.getFields();
-        @Nullable FieldValue[] values = fields.resolveValues(event.getFields());
+        @Nullable FieldValue[] values = fields.resolveValues(event.getFields(), event.hasMutableValues());
         Event.Guard guard = event.getGuard();
         if (event.hasTime()) {
             PlausibleTimes.requireEventTime(event.getTimeMillis());
         }
         long time = event.hasTime() ? event.getTimeMillis() : AppendBody.NO_TIME;
         ByteWriter body = new ByteWriter(TYPICAL_APPEND_BYTES);
-        RecordedOutcome recordedOutcome = guard == null ? null : guard.recordedOutcome();
+        RecordedOutcome recordedOutcome =
+                guard != null ? guard.recordedOutcome() : event.hasMutableValues() ? RecordedOutcome.NONE : null;
+        if (recordedOutcome == null && event.hasMutableValues()) {
+            throw new VelocityException(
+                    ErrorCode.INVALID_INPUT, "an event with mutable values and a decision needs a recorded outcome");
+        }
         if (recordedOutcome != null) {
             recordedOutcome.write(body);
         }

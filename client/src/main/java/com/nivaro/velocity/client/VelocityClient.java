@@ -408,6 +408,10 @@ public final class VelocityClient implements AutoCloseable {
         submitter.close(drainTimeout);
     }
 
+    CallExecutor getCalls() {
+        return calls;
+    }
+
     Submitter getSubmitter() {
         return submitter;
     }

@@ -41,6 +41,7 @@ public final class EventFormat {
     private final List<String> candidateGuards;
     private final boolean rejectsLateEvents;
     private final boolean hasRecordedOutcomes;
+    private final boolean hasMutableValues;
 
     /** {@code decision} guards every event, unless it is null. */
     public EventFormat(SchemaDescriptor schema, String streamName, ValueFormat valueFormat, @Nullable String decision) {
@@ -53,7 +54,7 @@ public final class EventFormat {
             ValueFormat valueFormat,
             @Nullable String decision,
             boolean rejectsLateEvents) {
-        this(schema, streamName, valueFormat, decision, rejectsLateEvents, false);
+        this(schema, streamName, valueFormat, decision, rejectsLateEvents, false, false);
     }
 
     private EventFormat(
@@ -62,7 +63,9 @@ public final class EventFormat {
             ValueFormat valueFormat,
             @Nullable String decision,
             boolean rejectsLateEvents,
-            boolean hasRecordedOutcomes) {
+            boolean hasRecordedOutcomes,
+            boolean hasMutableValues) {
+        this.hasMutableValues = hasMutableValues;
         this.hasRecordedOutcomes = hasRecordedOutcomes;
         this.rejectsLateEvents = rejectsLateEvents;
         this.valueFormat = valueFormat;
@@ -74,7 +77,7 @@ public final class EventFormat {
                                 new Field("id", FieldType.STRING, true, false),
                                 new Field("time", FieldType.TIMESTAMP, false, false)),
                         Stream.concat(
-                                stream.fields().stream().filter(field -> !field.mutable()),
+                                stream.fields().stream().filter(field -> hasMutableValues || !field.mutable()),
                                 Stream.of(OUTCOME_FIELD, DECISION_ID_FIELD).filter(_ -> hasRecordedOutcomes)))
                 .toArray(Field[]::new);
         columnNames = Stream.of(columns).map(Field::name).toList();
@@ -121,7 +124,13 @@ public final class EventFormat {
         return newSchema.getWireVersion() <= schema.getWireVersion()
                 ? this
                 : new EventFormat(
-                        newSchema, stream.name(), valueFormat, decision, rejectsLateEvents, hasRecordedOutcomes);
+                        newSchema,
+                        stream.name(),
+                        valueFormat,
+                        decision,
+                        rejectsLateEvents,
+                        hasRecordedOutcomes,
+                        hasMutableValues);
     }
 
     /** Returns a format whose rows also have the recorded outcome of the decision, which then checks no condition. */
@@ -136,7 +145,13 @@ public final class EventFormat {
                                 .formatted(field.name(), stream.name()));
             }
         }
-        return new EventFormat(schema, stream.name(), valueFormat, decision, rejectsLateEvents, true);
+        return new EventFormat(schema, stream.name(), valueFormat, decision, rejectsLateEvents, true, hasMutableValues);
+    }
+
+    /** Returns a format whose rows may also have the mutable fields. */
+    public EventFormat withMutableValues() {
+        return new EventFormat(
+                schema, stream.name(), valueFormat, decision, rejectsLateEvents, hasRecordedOutcomes, true);
     }
 
     public long getSchemaVersion() {
@@ -240,6 +255,7 @@ public final class EventFormat {
         for (int column = FIRST_FIELD_COLUMN; column < endColumn; column++) {
             event = addValue(event, columns[column].name(), values[column]);
         }
+        event = hasMutableValues ? event.withMutableValues() : event;
         if (decision == null) {
             return event;
         }

@@ -49,6 +49,13 @@ public record TextFormat(@Nullable Set<String> nullValues, boolean trims, boolea
         return text.substring(startIndex, endIndex);
     }
 
+    /** Returns the text of a cell like {@code ="007"}, which keeps a spreadsheet from converting it; or null for another cell. */
+    public static @Nullable String findFormulaText(String cell) {
+        return cell.length() >= 3 && cell.startsWith("=\"") && cell.endsWith("\"")
+                ? cell.substring(2, cell.length() - 1).replace("\"\"", "\"")
+                : null;
+    }
+
     /** Returns whether {@code text} is an absent number, boolean or timestamp. */
     boolean isAbsentScalar(String text) {
         return text.isEmpty()

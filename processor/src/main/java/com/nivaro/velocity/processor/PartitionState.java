@@ -127,6 +127,11 @@ public final class PartitionState implements AutoCloseable {
         };
     }
 
+    /** Like {@link #prepareWrite} for an {@code APPEND} of an offline run, which may give the first values of mutable fields. */
+    public PreparedWrite prepareOfflineAppend(ByteReader body) {
+        return validator.prepareAppend(body, true);
+    }
+
     public long getFenceCount() {
         return components.progress().getFences().getCount();
     }

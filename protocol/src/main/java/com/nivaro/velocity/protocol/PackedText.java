@@ -25,6 +25,7 @@ public final class PackedText {
     private static final int UUID_LENGTH = 36;
     private static final int UUID_BYTES = 16;
     private static final byte[] UUID_BYTE_INDEXES = {0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34};
+    private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] HEX_VALUES = new byte[256];
 
     static {
@@ -107,6 +108,30 @@ public final class PackedText {
             target[offset + 1] = HexFormat.of().toLowHexDigit(array[start + index]);
         }
         return isUuid ? UUID_LENGTH : header >>> KIND_BITS;
+    }
+
+    /** Like {@link #read} for a validated text. It appends the string to {@code utf8}, with no allocation. */
+    public static void copyUtf8(ByteReader reader, ByteWriter utf8) {
+        int header = reader.readVarInt();
+        int size = getContentSize(header);
+        int start = reader.skipBytes(size);
+        byte[] array = reader.getArray();
+        if ((header & KIND_MASK) == KIND_UTF8) {
+            utf8.writeBytes(array, start, size);
+            return;
+        }
+        boolean isUuid = (header & KIND_MASK) == KIND_UUID;
+        int targetOffset = utf8.reserveBytes(isUuid ? UUID_LENGTH : 2 * size);
+        byte[] target = utf8.getArray();
+        if (isUuid) {
+            Arrays.fill(target, targetOffset, targetOffset + UUID_LENGTH, (byte) '-');
+        }
+        for (int index = 0; index < size; index++) {
+            int offset = targetOffset + (isUuid ? UUID_BYTE_INDEXES[index] : 2 * index);
+            target[offset] = HEX_DIGITS[(array[start + index] >> 4) & 0xF];
+            target[offset + 1] = HEX_DIGITS[array[start + index] & 0xF];
+        }
+        utf8.truncate(targetOffset + (isUuid ? UUID_LENGTH : header >>> KIND_BITS));
     }
 
     /** Returns whether the next text is a UUID, without advancing. */

@@ -13,11 +13,8 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.charset.Charset;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -45,36 +42,14 @@ public final class ImportCommand extends ClientCommand {
     @Parameters(index = "1", paramLabel = "FILE", description = "- for standard input.")
     private Path file = Path.of("");
 
-    @Option(
-            names = "--column",
-            paramLabel = "FIELD=NAME",
-            description = "The file's name for id, time or a field; A+B joins two columns. Repeatable.")
-    private List<String> sourceNames = new ArrayList<>();
-
-    @Option(names = "--ignore-unknown-columns", description = "Skip the columns that are not id, time or a field.")
-    private boolean ignoresUnknownColumns;
+    @Mixin
+    private FileOptions fileOptions = new FileOptions();
 
     @Option(
             names = "--recorded-outcomes",
             description =
                     "Store each row with the outcome of --decision in its columns recorded_outcome and decision_id. Needs the role admin.")
     private boolean hasRecordedOutcomes;
-
-    @Option(names = "--encoding", paramLabel = "CHARSET", description = "Without a byte-order mark (default: UTF-8).")
-    private Charset encoding = StandardCharsets.UTF_8;
-
-    @Option(names = "--no-quotes", description = "Read a double quote in a cell as an ordinary character.")
-    private boolean ignoresQuotes;
-
-    @Option(names = "--trailing-separator", description = "Each CSV row ends with a separator that the header lacks.")
-    private boolean hasTrailingSeparator;
-
-    @Option(
-            names = "--id-from",
-            paramLabel = "FIELD",
-            split = ",",
-            description = "For a file without ids, derive them from these fields, such as time,merchant,amount.")
-    private List<String> idColumnNames = new ArrayList<>();
 
     @Option(names = "--dry-run", description = "Print how the first 10 rows would be stored, and store nothing.")
     private boolean isDryRun;
@@ -96,14 +71,7 @@ public final class ImportCommand extends ClientCommand {
                         isStandardInput ? System.in : Files.newInputStream(file), () -> schema.waitForSchema(retries)))
                 .get()) {
             Reporter reporter = new Reporter(input, isStandardInput ? 0 : Files.size(file));
-            ImportOptions options = new ImportOptions(
-                    encoding,
-                    FieldArguments.splitArguments("--column", sourceNames),
-                    ignoresUnknownColumns,
-                    !ignoresQuotes,
-                    hasTrailingSeparator,
-                    idColumnNames,
-                    maxRowsPerSecond);
+            ImportOptions options = fileOptions.createOptions(maxRowsPerSecond);
             FileImporter importer = new FileImporter(
                     event -> client.appendAsync(format.getStreamName(), event),
                     client::getSchema,
@@ -119,7 +87,10 @@ public final class ImportCommand extends ClientCommand {
     }
 
     private EventFormat createFormat(SchemaDescriptor schema) {
-        EventFormat format = ingest.createFormat(schema);
+        if (fileOptions.hasMutableValues() && ingest.hasDecision() && !hasRecordedOutcomes) {
+            throw new IllegalArgumentException("--mutable-values with --decision needs --recorded-outcomes");
+        }
+        EventFormat format = fileOptions.addColumns(ingest.createFormat(schema));
         return hasRecordedOutcomes ? format.withRecordedOutcomes() : format;
     }
 

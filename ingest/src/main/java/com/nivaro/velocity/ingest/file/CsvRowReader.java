@@ -208,9 +208,9 @@ final class CsvRowReader implements RowReader {
     }
 
     static String convertCell(String cell) {
-        // Exports for spreadsheets write ="007" to keep leading zeros.
-        if (cell.length() >= 3 && cell.startsWith("=\"") && cell.endsWith("\"")) {
-            return cell.substring(2, cell.length() - 1).replace("\"\"", "\"");
+        String text = TextFormat.findFormulaText(cell);
+        if (text != null) {
+            return text;
         }
         // Converting a file's line endings must not change an event.
         return cell.indexOf('\r') < 0 ? cell : cell.replace("\r\n", "\n").replace('\r', '\n');

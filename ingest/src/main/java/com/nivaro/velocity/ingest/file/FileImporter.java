@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -139,6 +140,18 @@ public final class FileImporter {
             }
         }
         return rows;
+    }
+
+    /** Passes the values of each valid row to {@code consumer} with its line number, reports the others, and sends nothing. */
+    public void visitRows(InputStream input, ObjLongConsumer<@Nullable Object[]> consumer) throws IOException {
+        RowReader reader = new RowReaders(format, options, listener::reportMessage).openReader(input);
+        while (reader.advanceRow()) {
+            try {
+                consumer.accept(readValues(reader, new ImportedRow(reader)), reader.getLineNumber());
+            } catch (VelocityException rejection) {
+                listener.reportRejection(reader.getLineNumber(), rejection);
+            }
+        }
     }
 
     /** Passes the values of each row to {@code consumer}, and throws at the first that is invalid or that it rejects. */

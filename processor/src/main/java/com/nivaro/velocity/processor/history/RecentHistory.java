@@ -13,6 +13,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,20 @@ final class RecentHistory implements AutoCloseable {
                 });
                 visits.reversed().forEach(Runnable::run);
                 visits.clear();
+            }
+        }
+    }
+
+    /** Visits the puts in their order. It may leave out those whose log offsets are at most {@code afterOffset}. */
+    void visitRecords(long afterOffset, BooleanSupplier shouldContinue, GenerationSnapshot.Visitor visitor) {
+        for (GenerationSnapshot generation : generations) {
+            for (int blockIndex = 0;
+                    blockIndex < generation.getBlockCount() && shouldContinue.getAsBoolean();
+                    blockIndex++) {
+                BlockSummary summary = findSummary(generation, blockIndex);
+                if (summary == null || summary.highestOffset() > afterOffset) {
+                    generation.visitBlock(blockIndex, visitor);
+                }
             }
         }
     }

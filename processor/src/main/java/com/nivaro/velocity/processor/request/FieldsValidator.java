@@ -55,6 +55,11 @@ final class FieldsValidator {
 
     /** Consumes the rest of {@code reader}. */
     void validateFields(ByteReader reader) {
+        validateFields(reader, false);
+    }
+
+    /** With {@code allowsMutable}, an event can give the first values of its mutable fields. */
+    void validateFields(ByteReader reader, boolean allowsMutable) {
         if (reader.getRemaining() > Limits.MAX_EVENT_BYTES) {
             throw new VelocityException(
                     ErrorCode.TOO_LARGE,
@@ -69,6 +74,9 @@ final class FieldsValidator {
                 throw RequestValidator.createInvalidInput("%s id=%s is unknown or out of order".formatted(noun, id));
             }
             requireOptional(nextId, id);
+            if (fields[id].mutable() && !allowsMutable) {
+                throw createError(fields[id], "is mutable: only a decision sets it");
+            }
             validateValue(fields[id], (header & 1) != 0, reader);
             nextId = id + 1;
         }
@@ -87,9 +95,7 @@ final class FieldsValidator {
         if (field.id() == primaryKeyId) {
             throw createError(field, "is the primary key and must not be repeated among the fields");
         }
-        if (field.mutable()) {
-            throw createError(field, "is mutable: only a decision sets it");
-        }
+
         if (isText != field.isText()) {
             throw createError(field, "must have type " + field.type().name().toLowerCase(Locale.ROOT));
         }

@@ -13,6 +13,7 @@ import com.nivaro.velocity.processor.format.KeyStateRecord;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.history.EventListing;
+import com.nivaro.velocity.processor.history.HistoryPageQuery;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.processor.window.WindowStore;
@@ -25,6 +26,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.HistoryRequestBody;
 import com.nivaro.velocity.protocol.frame.ListRequestBody;
 import com.nivaro.velocity.protocol.frame.RequestFlags;
 import java.util.Arrays;
@@ -47,6 +49,7 @@ public final class ReadRequests {
             case READ_AGGREGATES -> prepareAggregatesRead(body);
             case READ_EVENT -> prepareEventRead(body);
             case LIST_EVENTS -> prepareListing(body);
+            case READ_HISTORY -> prepareHistoryPage(body);
             case READ_STATE -> prepareStateRead(body);
             case READ_BINDING -> prepareBindingRead(body);
             case READ_OUTCOME -> prepareOutcomeRead(body);
@@ -114,6 +117,13 @@ public final class ReadRequests {
         validator.validateOwnKey(identity, validator.readStream(identity).getPrimaryKey());
         ListRequestBody request = ListRequestBody.read(body);
         return () -> new EventListing(components, request);
+    }
+
+    private HistoryRead prepareHistoryPage(ByteReader body) {
+        validator.readStream(new ByteReader(body.getArray(), body.getOffset(), body.getRemaining()));
+        HistoryRequestBody request = HistoryRequestBody.read(body);
+        HistoryPageQuery.readHint(request);
+        return () -> new HistoryPageQuery(components, request);
     }
 
     private PreparedRead prepareStateRead(ByteReader body) {

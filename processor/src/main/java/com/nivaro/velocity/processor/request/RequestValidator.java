@@ -121,6 +121,11 @@ public final class RequestValidator {
     }
 
     public PreparedWrite prepareAppend(ByteReader body) {
+        return prepareAppend(body, false);
+    }
+
+    /** With {@code allowsMutable}, the event can give the first values of its mutable fields. */
+    public PreparedWrite prepareAppend(ByteReader body, boolean allowsMutable) {
         StreamDefinition stream = getStream(append.read(body).getStreamId());
         byte[] array = body.getArray();
         FieldDefinition keyField = stream.getPrimaryKey().field();
@@ -132,7 +137,7 @@ public final class RequestValidator {
                 stream.id(), array, append.getIdOffset(), append.getKeyEndOffset() - append.getIdOffset());
         DecisionBody guard = append.hasDecision() ? validateGuard(array, stream, recordKey) : null;
         int fieldsOffset = body.getOffset();
-        eventValidators.get(stream.id()).validateFields(body);
+        eventValidators.get(stream.id()).validateFields(body, allowsMutable);
         PreparedAppend event = new PreparedAppend(
                 stream,
                 recordKey,
@@ -155,7 +160,11 @@ public final class RequestValidator {
     public PreparedWrite prepareAppendWithOutcome(ByteReader body) {
         RecordedOutcome outcome = RecordedOutcome.read(body);
         String reason = outcome.reason();
-        if (!(prepareAppend(body) instanceof PreparedGuardedAppend guarded)) {
+        PreparedWrite write = prepareAppend(body, true);
+        if (!(write instanceof PreparedGuardedAppend guarded)) {
+            if (outcome.equals(RecordedOutcome.NONE)) {
+                return write;
+            }
             throw createInvalidInput("an append with a recorded outcome must name its decision");
         }
         DecisionDefinition decision =

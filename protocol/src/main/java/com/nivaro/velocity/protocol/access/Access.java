@@ -10,10 +10,11 @@ public enum Access {
     READ_STREAM(Role.READ.getBit(), "role read"),
     DECIDE_ON_STREAM(Role.DECIDE.getBit(), "role decide"),
     LIST_STREAM(Role.LIST.getBit(), "role list"),
+    EXPORT_STREAM(Role.EXPORT.getBit(), "role export"),
     /** Whoever may execute a decision may also look its outcome up. */
     READ_STREAM_OUTCOME(Role.READ.getBit() | Role.DECIDE.getBit(), "role read or decide"),
-    /** A client that lists needs the feature level of the cluster. */
-    READ_ANY_STREAM(Role.READ.getBit() | Role.LIST.getBit(), "role read on any stream"),
+    /** A client that lists or exports needs the feature level of the cluster. */
+    READ_ANY_STREAM(Role.READ.getBit() | Role.LIST.getBit() | Role.EXPORT.getBit(), "role read on any stream"),
     READ_ANY_STREAM_OUTCOME(Role.READ.getBit() | Role.DECIDE.getBit(), "role read or decide on any stream"),
     WRITE_ANY_STREAM(Role.APPEND.getBit() | Role.DECIDE.getBit(), "role append or decide on any stream"),
     DECIDE_ON_ANY_STREAM(Role.DECIDE.getBit(), "role decide on any stream"),
@@ -34,6 +35,7 @@ public enum Access {
                 || this == READ_STREAM
                 || this == DECIDE_ON_STREAM
                 || this == LIST_STREAM
+                || this == EXPORT_STREAM
                 || this == READ_STREAM_OUTCOME;
     }
 

@@ -11,6 +11,8 @@ public enum Role {
     ADMIN(0b1000),
     /** Lists the events of a primary key, which {@link #READ} shows only to a caller that knows their ids. */
     LIST(0b10_0000),
+    /** Reads all events and decisions of the stream. */
+    EXPORT(0b100_0000),
     /** Allows no request. The holder receives the stream's hash key, with which it can test guesses offline. */
     HASH_KEY(0b1_0000);
 
@@ -24,8 +26,8 @@ public enum Role {
         return Arrays.stream(values())
                 .filter(role -> role.getExternalName().equals(name))
                 .findFirst()
-                .orElseThrow(() ->
-                        new IllegalArgumentException("a role must be append, read, decide, list, admin or hash_key"));
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "a role must be append, read, decide, list, export, admin or hash_key"));
     }
 
     public int getBit() {

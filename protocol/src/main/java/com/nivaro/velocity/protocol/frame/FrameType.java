@@ -52,6 +52,8 @@ public enum FrameType {
     READ_EVENT(21, Kind.READ, Target.KEY, Effect.NONE, Clock.LIMITS_STALENESS, Access.READ_STREAM),
     LIST_EVENTS(
             120, Kind.READ, Target.KEY, Effect.NONE, Clock.LIMITS_STALENESS, Access.LIST_STREAM, Feature.HISTORY_READS),
+    READ_HISTORY(
+            121, Kind.READ, Target.PARTITION, Effect.NONE, Clock.IGNORED, Access.EXPORT_STREAM, Feature.HISTORY_READS),
     READ_STATE(65, Kind.READ, Target.KEY, Effect.NONE, Clock.LIMITS_STALENESS, Access.READ_STREAM),
     // Idempotency keys are shared by all streams, and a binding tells only that one is in use.
     READ_BINDING(22, Kind.READ, Target.PARTITION, Effect.NONE, Clock.IGNORED, Access.READ_ANY_STREAM_OUTCOME),
@@ -213,7 +215,7 @@ public enum FrameType {
 
     /** Returns whether a replica answers this read from many stored records, which takes far longer than other reads. */
     public boolean readsHistory() {
-        return this == LIST_EVENTS;
+        return this == LIST_EVENTS || this == READ_HISTORY;
     }
 
     /** Returns whether this is the second step of a decision. */

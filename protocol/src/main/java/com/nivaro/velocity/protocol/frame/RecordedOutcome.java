@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param decisionId the id that the outcome must get, or null if the cluster has never decided the event
  */
 public record RecordedOutcome(String reason, @Nullable UUID decisionId) {
+    /** That of an append without a decision, which has this type of request for the values of its mutable fields. No decision has its reason. */
+    public static final RecordedOutcome NONE = new RecordedOutcome("-", null);
+
     public static RecordedOutcome read(ByteReader body) {
         return new RecordedOutcome(
                 body.readString(), body.readBoolean() ? new UUID(body.readLong(), body.readLong()) : null);

@@ -5,7 +5,10 @@ import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.codec.LittleEndian;
 import com.nivaro.velocity.protocol.hashing.HashAlgorithm;
 import com.nivaro.velocity.protocol.hashing.HashKey;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -20,6 +23,21 @@ public final class ClusterSecret {
 
     ClusterSecret(String text) {
         key = new SecretKeySpec(text.getBytes(StandardCharsets.UTF_8), ALGORITHM);
+    }
+
+    /** Throws {@link IllegalArgumentException} if {@code file} cannot be a {@code secret_file}. */
+    public static ClusterSecret readFile(Path file) throws IOException {
+        String text = Files.readString(file).strip();
+        if (text.length() < MIN_LENGTH) {
+            throw new IllegalArgumentException(
+                    "%s has fewer than the %s characters of a secret".formatted(file, MIN_LENGTH));
+        }
+        return new ClusterSecret(text);
+    }
+
+    /** Returns a secret that no cluster has. */
+    public static ClusterSecret generateSecret() {
+        return new ClusterSecret(Credential.generate().getSecret());
     }
 
     /** Returns a value that tells secrets apart and reveals nothing about them. */

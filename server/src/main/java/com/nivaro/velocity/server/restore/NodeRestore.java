@@ -13,6 +13,7 @@ import com.nivaro.velocity.raft.RestoredReplicas;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.server.backup.BackupSettings;
 import com.nivaro.velocity.server.backup.BackupSummary;
+import com.nivaro.velocity.server.config.ClusterSecret;
 import com.nivaro.velocity.server.config.ConfigException;
 import com.nivaro.velocity.server.config.DataDirectory;
 import com.nivaro.velocity.server.config.NodeConfig;
@@ -43,6 +44,8 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Fills the data directory of one node of a new cluster from a backup. Every replica gets the same state. */
@@ -154,6 +157,30 @@ public final class NodeRestore {
             Files.delete(marker);
             Directories.syncPath(config.dataDirectory());
         }
+    }
+
+    public Schema getSchema() {
+        return schema;
+    }
+
+    public int getPartitionCount() {
+        return catalog.getPartitionCount();
+    }
+
+    /** Returns whether {@code secret} is that of the backup's cluster. */
+    public boolean hasSecret(ClusterSecret secret) {
+        return secret.deriveFingerprint() == settings.secretFingerprint();
+    }
+
+    /** Fills {@code storage} with every partition, for a reader that starts no node. */
+    public Map<Integer, StoredPartition> restoreStores(CheckpointStorage storage, IntConsumer completionListener)
+            throws IOException {
+        Map<Integer, StoredPartition> restored = new ConcurrentHashMap<>();
+        ParallelTasks.runForEach(IntStream.range(0, getPartitionCount()).boxed().toList(), THREAD_COUNT, partition -> {
+            restored.put(partition, restorePartition(storage, partition));
+            completionListener.accept(partition);
+        });
+        return restored;
     }
 
     private long getClusterIdSuffix() {

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.Credential;
@@ -46,7 +47,7 @@ class EventListTest {
                   note: {type: string, optional: true}
                 mutable_fields: {refunded: {type: int, default: 0}}
                 primary_key: card
-                aggregates: {card: {count: {function: count, window: 1h}}}
+                aggregates: {card: {refunded: {function: sum, field: refunded, window: 1h}}}
                 decisions:
                   authorize: {target: append, require: [{condition: "event.amount < 100", reason: over_limit}]}
                   refund: {target: event, if_missing: reject_event, update: {refunded: "event.refunded + 1"}}
@@ -142,6 +143,29 @@ class EventListTest {
         assertThat(page.at("/events/0/fields/card").asString()).startsWith("hash:");
         assertThat(page.has("cursor")).isFalse();
         assertThat(postList("{'key':'unknown'}").requireOk().get("events")).isEmpty();
+    }
+
+    @Test
+    void anAdministratorLoadsAnEventWithItsMutableValues() {
+        Event labeled = createCharge("e1", "loaded", 1).with("refunded", 5);
+        assertThatThrownBy(() -> client.append(STREAM, labeled)).hasMessageContaining("only a decision can set it");
+        assertThatThrownBy(
+                        () -> client.append(STREAM, labeled.withMutableValues().withDecision("authorize")))
+                .hasMessageContaining("needs a recorded outcome");
+
+        assertThat(client.append(STREAM, labeled.withMutableValues())
+                        .aggregates()
+                        .getLong("refunded"))
+                .isEqualTo(5);
+        client.checkpoint();
+        client.decide(STREAM, DecisionRequest.of("refund", "r-loaded", "loaded").withEventId("e1"));
+
+        AppendResult retry = client.append(STREAM, labeled.withMutableValues());
+        assertThat(retry.isDuplicate()).isTrue();
+        assertThat(retry.aggregates().getLong("refunded")).isEqualTo(6);
+        assertThat(describeEvents(
+                        client.listEvents(STREAM, ListRequest.forKey("loaded")).events()))
+                .containsExactly("e1=6");
     }
 
     @Test

@@ -96,6 +96,11 @@ public final class FieldCodec {
 
     /** Checks the names, types and presence of {@code values}, and returns them by field id. */
     public @Nullable FieldValue[] resolveValues(@Nullable FieldValue values) {
+        return resolveValues(values, false);
+    }
+
+    /** With {@code allowsMutable}, it also accepts values of mutable fields. */
+    public @Nullable FieldValue[] resolveValues(@Nullable FieldValue values, boolean allowsMutable) {
         @Nullable FieldValue[] valuesById = new FieldValue[fields.length];
         for (FieldValue value = values; value != null; value = value.previous()) {
             Integer id = idsByName.get(value.name());
@@ -105,6 +110,9 @@ public final class FieldCodec {
                                 .formatted(description, value.name(), NameLists.formatNames(idsByName.keySet())));
             }
             if (valuesById[id] == null) {
+                if (fields[id].mutable() && !allowsMutable) {
+                    throw createInputError(labels[id] + " is mutable: only a decision can set it");
+                }
                 requireAssignable(id, value);
                 valuesById[id] = value;
             }
@@ -161,9 +169,6 @@ public final class FieldCodec {
 
     private void requireAssignable(int id, FieldValue value) {
         SchemaDescriptor.FieldType type = fields[id].type();
-        if (fields[id].mutable()) {
-            throw createInputError(labels[id] + " is mutable: only a decision can set it");
-        }
         if (value.type() != (type == SchemaDescriptor.FieldType.TIMESTAMP ? SchemaDescriptor.FieldType.INT : type)) {
             throw createInputError("%s must have type %s, not %s"
                     .formatted(

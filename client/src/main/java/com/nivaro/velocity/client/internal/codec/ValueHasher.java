@@ -46,6 +46,13 @@ public final class ValueHasher {
         this.clearValueListener = clearValueListener;
     }
 
+    /** Returns a hasher outside any client. {@code hashing} has a key if it is to hash values. */
+    public static ValueHasher create(StreamHashing hashing) {
+        ValueHasher hasher = new ValueHasher(hashing.stream(), () -> {});
+        hasher.updateHashing(hashing, true);
+        return hasher;
+    }
+
     /** Called on the I/O thread. A key never changes, so a node that omits it does not remove it. */
     void updateHashing(StreamHashing hashing, boolean isOfLatestSchema) {
         // Applications may have stored the hashes of a SipHash stream, so those keep the form of release 0.1.0.

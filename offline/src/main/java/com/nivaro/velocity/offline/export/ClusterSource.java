@@ -1,0 +1,108 @@
+package com.nivaro.velocity.offline.export;
+
+import com.nivaro.velocity.client.Futures;
+import com.nivaro.velocity.client.HistoryReader;
+import com.nivaro.velocity.client.ReadOptions;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.Token;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.frame.HistoryPage;
+import com.nivaro.velocity.protocol.frame.HistoryRequestBody;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.Consumer;
+
+/** Reads the pages of a running cluster, and waits out its outages. */
+public final class ClusterSource implements HistorySource {
+    /** Bounds the CPU time and the disk reads that an export takes from the nodes. */
+    private static final int MAX_REQUEST_COUNT = 4;
+
+    private static final long RETRY_DELAY_MILLIS = 200;
+    private static final long REPORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final HistoryReader reader;
+    private final ClusterLayout layout;
+    private final int streamId;
+    private final Consumer<String> log;
+    private final Semaphore permits = new Semaphore(MAX_REQUEST_COUNT, true);
+
+    /** By partition, the node that has given the last hint, which no other can use. */
+    private final AtomicIntegerArray nodeIds;
+
+    public ClusterSource(HistoryReader reader, int streamId, Consumer<String> log) {
+        this.reader = reader;
+        this.streamId = streamId;
+        this.log = log;
+        layout = reader.getLayout();
+        nodeIds = new AtomicIntegerArray(layout.getPartitionCount());
+    }
+
+    @Override
+    public int getPartitionCount() {
+        return layout.getPartitionCount();
+    }
+
+    @Override
+    public long readLastOffset(int partition) throws IOException {
+        return sendRequest(
+                        partition, new HistoryRequestBody(streamId, 0, 0, 0, 0, 0, new byte[0]), ReadOptions.DEFAULTS)
+                .position()
+                .offset();
+    }
+
+    /** Any replica that has reached the last offset may answer. If data loss has taken that, the token is refused. */
+    @Override
+    public HistoryPage readPage(int partition, HistoryRequestBody request) throws IOException {
+        ReadOptions options = ReadOptions.DEFAULTS
+                .withMaxStalenessMillis(ReadOptions.UNLIMITED_STALENESS_MILLIS)
+                .withMinPosition(Token.of(layout.getClusterId(), Map.of(partition, request.lastOffset())));
+        return sendRequest(partition, request, options).page();
+    }
+
+    private HistoryReader.Result sendRequest(int partition, HistoryRequestBody request, ReadOptions options)
+            throws IOException {
+        try {
+            permits.acquire();
+            try {
+                return retryRequest(partition, request, options);
+            } finally {
+                permits.release();
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the export was interrupted");
+        }
+    }
+
+    private HistoryReader.Result retryRequest(int partition, HistoryRequestBody request, ReadOptions options)
+            throws InterruptedException {
+        for (long nextReportNanos = System.nanoTime(); ; Thread.sleep(RETRY_DELAY_MILLIS)) {
+            int nodeId = nodeIds.getAndSet(partition, NodeAddress.NO_NODE);
+            try {
+                HistoryReader.Result result = reader.readPage(partition, request, options.withPinnedNode(nodeId))
+                        .get();
+                nodeIds.set(partition, result.nodeId());
+                return result;
+            } catch (ExecutionException failure) {
+                if (!(Futures.unwrapFailure(Objects.requireNonNull(failure.getCause()))
+                        instanceof VelocityException refusal)) {
+                    throw new IllegalStateException(failure.getCause());
+                }
+                if (nodeId == NodeAddress.NO_NODE && !refusal.isRetryable()) {
+                    throw refusal;
+                }
+                if (nodeId == NodeAddress.NO_NODE && System.nanoTime() - nextReportNanos >= 0) {
+                    nextReportNanos = System.nanoTime() + REPORT_INTERVAL_NANOS;
+                    log.accept("waiting for partition %s: %s".formatted(partition, refusal.getMessage()));
+                }
+            }
+        }
+    }
+}

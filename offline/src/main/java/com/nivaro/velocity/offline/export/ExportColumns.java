@@ -1,0 +1,137 @@
+package com.nivaro.velocity.offline.export;
+
+import com.nivaro.velocity.offline.table.Column;
+import com.nivaro.velocity.offline.table.FieldColumns;
+import com.nivaro.velocity.offline.table.Row;
+import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.frame.DecisionRequestBody;
+import com.nivaro.velocity.protocol.frame.EncodedOutcome;
+import com.nivaro.velocity.protocol.frame.HistoryPage;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The columns of an export, and how a record of a {@link HistoryPage} fills them. No field starts with an underscore, so
+ * the other columns do. Immutable.
+ */
+public final class ExportColumns {
+    public static final String KIND = "_kind";
+    public static final String EVENT_KIND = "event";
+    public static final String DECISION_KIND = "decision";
+    public static final String LOG_TIME = "_log_time";
+    public static final String DECISION = "_decision";
+    public static final String OUTCOME = "_outcome";
+    public static final String APPROVED = "approved";
+    public static final String DECLINED = "declined";
+    public static final String REASON = "_reason";
+    public static final String IDEMPOTENCY_KEY = "_idempotency_key";
+
+    private static final byte[] NO_PREFIX = {};
+
+    private final SchemaDescriptor.Stream stream;
+    private final List<Column> columns = new ArrayList<>();
+    private final int kindColumn;
+    private final int idColumn;
+    private final int timeColumn;
+    private final FieldColumns fields;
+    private final int partitionColumn;
+    private final int offsetColumn;
+    private final int logTimeColumn;
+    private final int decisionColumn;
+    private final int outcomeColumn;
+    private final int reasonColumn;
+    private final int rejectedColumn;
+    private final int decisionIdColumn;
+    private final int idempotencyKeyColumn;
+    private final List<FieldColumns> parametersByDecision = new ArrayList<>();
+    private final FieldColumns newValues;
+    private final FieldColumns state;
+
+    /** {@code hashPrefix} precedes each sensitive value. */
+    public ExportColumns(SchemaDescriptor.Stream stream, String hashPrefix) {
+        this.stream = stream;
+        kindColumn = Column.addColumn(columns, KIND, Column.Type.STRING, false);
+        idColumn = Column.addColumn(columns, "id", Column.Type.STRING, true);
+        timeColumn = Column.addColumn(columns, "time", Column.Type.TIMESTAMP, true);
+        fields = new FieldColumns(columns, stream.fields(), _ -> true, "", hashPrefix);
+        partitionColumn = Column.addColumn(columns, "_partition", Column.Type.INT, false);
+        offsetColumn = Column.addColumn(columns, "_offset", Column.Type.INT, true);
+        logTimeColumn = Column.addColumn(columns, LOG_TIME, Column.Type.TIMESTAMP, true);
+        decisionColumn = Column.addColumn(columns, DECISION, Column.Type.STRING, false);
+        outcomeColumn = Column.addColumn(columns, OUTCOME, Column.Type.STRING, false);
+        reasonColumn = Column.addColumn(columns, REASON, Column.Type.STRING, false);
+        rejectedColumn = Column.addColumn(columns, "_rejected", Column.Type.BOOL, false);
+        decisionIdColumn = Column.addColumn(columns, "_decision_id", Column.Type.STRING, true);
+        idempotencyKeyColumn = Column.addColumn(columns, IDEMPOTENCY_KEY, Column.Type.STRING, true);
+        for (SchemaDescriptor.Decision decision : stream.decisions()) {
+            parametersByDecision.add(new FieldColumns(
+                    columns, decision.parameters(), _ -> true, formatParameterPrefix(decision.name()), hashPrefix));
+        }
+        newValues = new FieldColumns(columns, stream.fields(), SchemaDescriptor.Field::mutable, "_new__", hashPrefix);
+        state = new FieldColumns(columns, stream.stateFields(), _ -> true, "_state__", hashPrefix);
+    }
+
+    public static String formatParameterPrefix(String decisionName) {
+        return "_params__" + decisionName + "__";
+    }
+
+    public List<Column> getColumns() {
+        return List.copyOf(columns);
+    }
+
+    /** Consumes a record after its length. */
+    void fillRow(int partition, ByteReader record, Row row) {
+        row.clearValues();
+        row.setNumber(partitionColumn, partition);
+        row.setNumber(offsetColumn, record.readVarLong());
+        row.setNumber(logTimeColumn, record.readVarLong());
+        int flags = record.readByte();
+        boolean isEvent = (flags & HistoryPage.FLAG_EVENT) != 0;
+        row.setText(kindColumn, isEvent ? EVENT_KIND : DECISION_KIND);
+        if (isEvent) {
+            row.setPackedText(idColumn, NO_PREFIX, record);
+            fields.setText(stream.keys().getFirst().fieldId(), record, row);
+            row.setNumber(timeColumn, record.readVarLong());
+            fields.setValues(record.readFrame(new ByteReader()), row);
+            row.setNumber(rejectedColumn, (flags & HistoryPage.FLAG_REJECTED) == 0 ? 0 : 1);
+        }
+        if ((flags & HistoryPage.FLAG_OUTCOME) != 0) {
+            EncodedOutcome outcome = EncodedOutcome.read(record, partition);
+            setOutcome(outcome, row);
+            if (!isEvent) {
+                setTarget(outcome.request(), row);
+            }
+        }
+    }
+
+    private void setOutcome(EncodedOutcome outcome, Row row) {
+        DecisionRequestBody request = outcome.request();
+        row.setText(
+                decisionColumn, stream.decisions().get(request.decisionIndex()).name());
+        row.setText(outcomeColumn, outcome.isApproved() ? APPROVED : DECLINED);
+        if (!outcome.isApproved()) {
+            row.setText(reasonColumn, outcome.reason());
+        }
+        row.setText(decisionIdColumn, outcome.decisionId().toString());
+        parametersByDecision.get(request.decisionIndex()).setValues(request.openAt(request.parametersOffset()), row);
+        newValues.setValues(outcome.eventValues(), row);
+        state.setValues(outcome.state(), row);
+    }
+
+    /** A decision has the id of its event, and the fields of its key. */
+    private void setTarget(DecisionRequestBody request, Row row) {
+        row.setPackedText(idempotencyKeyColumn, NO_PREFIX, request.openAt(request.idempotencyKeyOffset()));
+        List<Integer> fieldIds = stream.keys()
+                .get(stream.decisions().get(request.decisionIndex()).keyIndex())
+                .fieldIds();
+        fields.setText(fieldIds.getFirst(), request.openAt(request.keyOffset()), row);
+        ByteReader localFields = request.openAt(request.localFieldsOffset());
+        for (int index = 1; index <= request.getLocalFieldCount(); index++) {
+            fields.setText(fieldIds.get(index), localFields, row);
+        }
+        if (request.hasEvent()) {
+            row.setPackedText(idColumn, NO_PREFIX, request.openAt(request.eventIdOffset()));
+        }
+    }
+}

@@ -1,0 +1,16 @@
+package com.nivaro.velocity.offline.export;
+
+import com.nivaro.velocity.protocol.frame.HistoryPage;
+import com.nivaro.velocity.protocol.frame.HistoryRequestBody;
+import java.io.IOException;
+
+/** The partitions of a cluster or of a backup, for one stream. Thread-safe, with one call at a time for each partition. */
+public interface HistorySource {
+    int getPartitionCount();
+
+    /** Returns an offset that follows every record to export. It may block. */
+    long readLastOffset(int partition) throws IOException;
+
+    /** It may block. */
+    HistoryPage readPage(int partition, HistoryRequestBody request) throws IOException;
+}

@@ -1,0 +1,82 @@
+package com.nivaro.velocity.offline.replay;
+
+import com.nivaro.velocity.client.AppendResult;
+import com.nivaro.velocity.client.Event;
+import com.nivaro.velocity.ingest.EventFormat;
+import com.nivaro.velocity.ingest.IngestCounts;
+import com.nivaro.velocity.ingest.file.FileImporter;
+import com.nivaro.velocity.ingest.file.ImportOptions;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The events of a file that {@code velocity import} reads, by the same rules. */
+public final class ImportableFile extends RowSource {
+    private final InputStream input;
+    private final Schema schema;
+    private final StreamDefinition stream;
+    private final EventFormat format;
+    private final ImportOptions options;
+    private final Consumer<String> log;
+
+    public ImportableFile(
+            InputStream input,
+            Schema schema,
+            StreamDefinition stream,
+            EventFormat format,
+            ImportOptions options,
+            Consumer<String> log) {
+        this.input = input;
+        this.schema = schema;
+        this.stream = stream;
+        this.format = format;
+        this.options = options;
+        this.log = log;
+    }
+
+    @Override
+    String getRowNoun() {
+        return "line";
+    }
+
+    @Override
+    void readRows(Consumer<LazyRow> consumer) throws IOException {
+        int[] columnsById = stream.fields().stream()
+                .mapToInt(field -> format.getColumnNames().lastIndexOf(field.name()))
+                .toArray();
+        var listener = new FileImporter.Listener() {
+            @Override
+            public void reportRejection(long lineNumber, VelocityException cause) {
+                consumer.accept(new LazyRow(lineNumber, () -> {
+                    throw cause;
+                }));
+            }
+
+            @Override
+            public void reportProgress(IngestCounts counts) {}
+
+            @Override
+            public void reportMessage(String message) {
+                log.accept(message);
+            }
+        };
+        Function<Event, CompletableFuture<AppendResult>> noCluster =
+                _ -> CompletableFuture.failedFuture(new IllegalStateException("a replay sends no event"));
+        new FileImporter(noCluster, schema::getDescriptor, format, options, listener)
+                .visitRows(
+                        input,
+                        (values, lineNumber) -> consumer.accept(new LazyRow(lineNumber, () -> {
+                            var row = new InputRow(lineNumber, columnsById.length);
+                            row.eventId = (String) values[EventFormat.ID_COLUMN];
+                            row.time = values[EventFormat.TIME_COLUMN] instanceof Long time ? time : InputRow.NO_TIME;
+                            Arrays.setAll(row.fields, id -> columnsById[id] < 0 ? null : values[columnsById[id]]);
+                            return row;
+                        })));
+    }
+}

@@ -1,0 +1,226 @@
+package com.nivaro.velocity.offline.replay;
+
+import com.nivaro.velocity.ingest.EventFormat;
+import com.nivaro.velocity.processor.definition.FieldDefinition;
+import com.nivaro.velocity.processor.definition.KeyDefinition;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
+import com.nivaro.velocity.processor.format.FieldValues;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.AppendBody;
+import com.nivaro.velocity.protocol.frame.DecisionRequestBody;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.RecordedOutcome;
+import com.nivaro.velocity.protocol.input.PlausibleTimes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** Turns rows into the requests that a client would send. The partition validates them. Thread-safe. */
+final class RequestEncoder {
+    private static final String HASH_MARK = "hash:";
+    private static final int UUID_LENGTH = 36;
+
+    private final ReplayOptions options;
+    private final StreamDefinition stream;
+    private final int partitionCount;
+    private final String ownHashPrefix;
+
+    /** That of the first sensitive value. A value with another would be another key, although it may be the same card. */
+    private final AtomicReference<@Nullable String> hashPrefix = new AtomicReference<>();
+
+    RequestEncoder(ReplayOptions options, int partitionCount) {
+        this.options = options;
+        this.partitionCount = partitionCount;
+        stream = options.stream();
+        ownHashPrefix = options.hasher().formatHash("");
+    }
+
+    /** Returns what precedes the sensitive values of the rows so far. */
+    String getHashPrefix() {
+        return Objects.requireNonNullElse(hashPrefix.get(), ownHashPrefix);
+    }
+
+    /** The log time of the result is that of the input, which may be behind an earlier row's. */
+    ReplayRow encodeRow(RowSource.LazyRow lazyRow) {
+        var row = new ReplayRow(lazyRow.number());
+        try {
+            InputRow input = lazyRow.parser().get();
+            row.logTime = input.logTime == InputRow.NO_TIME ? input.time : input.logTime;
+            if (!PlausibleTimes.isEventTime(row.logTime)) {
+                throw EventFormat.createInputError("time is required, in the years 1980 to 2199");
+            }
+            byte[] @Nullable [] texts = encodeTexts(stream.fields(), input.fields);
+            byte[] primaryKey = requireText(texts, stream.getPrimaryKey().field());
+            row.partition = ClusterLayout.findPartition(primaryKey, 0, primaryKey.length, partitionCount);
+            row.recordedReason = input.recordedReason;
+            if (input.idempotencyKey == null) {
+                encodeAppend(input, texts, row);
+                row.reads = encodeReads(texts, row.partition);
+            } else {
+                encodeDecision(input, input.idempotencyKey, texts, row);
+            }
+        } catch (VelocityException rejection) {
+            row.rejection = rejection;
+        }
+        return row;
+    }
+
+    private void encodeAppend(InputRow input, byte[] @Nullable [] texts, ReplayRow row) {
+        if (input.eventId == null || !PlausibleTimes.isEventTime(input.time)) {
+            throw EventFormat.createInputError(
+                    input.eventId == null ? "id is required" : "time is required, in the years 1980 to 2199");
+        }
+        row.decisionIndex =
+                options.guardIndex() == StreamDefinition.NO_DECISION ? input.decisionIndex : options.guardIndex();
+        boolean isGuarded = row.decisionIndex != StreamDefinition.NO_DECISION;
+        var body = new ByteWriter(160);
+        if (isGuarded && options.keepsOutcomes() && input.recordedReason != null) {
+            row.type = FrameType.APPEND_WITH_OUTCOME;
+            new RecordedOutcome(input.recordedReason, null).write(body);
+        }
+        PackedText.write(AppendBody.beginBody(body, stream.id(), input.time, false, isGuarded), input.eventId);
+        int keyId = stream.getPrimaryKey().field().id();
+        AppendBody.writeTime(body.writeBytes(Objects.requireNonNull(texts[keyId])), input.time);
+        if (isGuarded) {
+            AppendBody.writeDecision(
+                    body,
+                    row.decisionIndex,
+                    row.decisionIndex == input.decisionIndex ? encodeParameters(input) : new ByteWriter(0));
+        }
+        for (FieldDefinition field : stream.fields()) {
+            if (field.id() != keyId) {
+                writeField(field, input.fields[field.id()], texts[field.id()], body);
+            }
+        }
+        row.body = body.toByteArray();
+    }
+
+    private void encodeDecision(InputRow input, String idempotencyKey, byte[] @Nullable [] texts, ReplayRow row) {
+        row.type = FrameType.DECIDE;
+        row.decisionIndex = input.decisionIndex;
+        List<FieldDefinition> keyFields = stream.keys()
+                .get(stream.decisions().get(input.decisionIndex).keyIndex())
+                .fields();
+        ByteWriter body = DecisionRequestBody.beginBody(new ByteWriter(), stream.id(), input.decisionIndex);
+        PackedText.write(body, idempotencyKey);
+        body.writeBytes(requireText(texts, keyFields.getFirst()));
+        if (keyFields.size() > 1) {
+            DecisionRequestBody.beginLocalFields(body, keyFields.size() - 1);
+            keyFields.subList(1, keyFields.size()).forEach(field -> body.writeBytes(requireText(texts, field)));
+        } else if (input.eventId == null) {
+            DecisionRequestBody.beginEventId(body, false);
+        } else {
+            PackedText.write(DecisionRequestBody.beginEventId(body, true), input.eventId);
+        }
+        row.body = body.writeBytes(encodeParameters(input).toByteArray()).toByteArray();
+    }
+
+    private ByteWriter encodeParameters(InputRow input) {
+        List<FieldDefinition> parameters =
+                stream.decisions().get(input.decisionIndex).parameters();
+        byte[] @Nullable [] texts = encodeTexts(parameters, input.parameters);
+        var encoded = new ByteWriter(16);
+        for (int id = 0; id < texts.length; id++) {
+            writeField(parameters.get(id), input.parameters[id], texts[id], encoded);
+        }
+        return encoded;
+    }
+
+    private List<ReplayRow.KeyRead> encodeReads(byte[] @Nullable [] texts, int primaryPartition) {
+        List<ReplayRow.KeyRead> reads = new ArrayList<>(options.keys().size());
+        var request = new ByteWriter();
+        for (int setIndex = 0; setIndex < options.keys().size(); setIndex++) {
+            KeyDefinition key = options.keys().get(setIndex);
+            request.clear();
+            int keyOffset = request.writeVarLong(stream.id())
+                    .writeVarLong(key.index())
+                    .writeByte(0)
+                    .getSize();
+            if (tryWriteKey(key, texts, request)) {
+                int partition = key.isSecondary()
+                        ? ClusterLayout.findPartition(
+                                request.getArray(), keyOffset, request.getSize() - keyOffset, partitionCount)
+                        : primaryPartition;
+                reads.add(new ReplayRow.KeyRead(setIndex, partition, key.isSecondary(), request.toByteArray()));
+            }
+        }
+        return reads;
+    }
+
+    /** Returns false if the event lacks a field of {@code key}. */
+    private static boolean tryWriteKey(KeyDefinition key, byte[] @Nullable [] texts, ByteWriter request) {
+        for (FieldDefinition field : key.fields()) {
+            byte[] text = texts[field.id()] == null ? field.defaultText() : texts[field.id()];
+            if (text == null) {
+                return false;
+            }
+            request.writeBytes(text);
+        }
+        return true;
+    }
+
+    /** It leaves out the default of a mutable field, as the original request did. */
+    private static void writeField(
+            FieldDefinition field, @Nullable Object value, byte @Nullable [] text, ByteWriter fields) {
+        boolean omitsDefault = field.mutable() && field.hasDefault();
+        if (text != null) {
+            if (!omitsDefault || !Arrays.equals(text, field.defaultText())) {
+                FieldValues.writeHeader(field, fields);
+                fields.writeBytes(text);
+            }
+        } else if (value != null) {
+            long number = value instanceof Boolean flag ? (flag ? 1 : 0) : (Long) value;
+            if (!omitsDefault || number != field.defaultNumber()) {
+                FieldValues.writeHeader(field, fields);
+                fields.writeSignedVarLong(number);
+            }
+        }
+    }
+
+    /** Returns the {@code text} of each string among {@code values}. */
+    private byte[] @Nullable [] encodeTexts(List<FieldDefinition> fields, @Nullable Object[] values) {
+        byte[] @Nullable [] texts = new byte[values.length][];
+        var text = new ByteWriter();
+        for (int id = 0; id < values.length; id++) {
+            if (values[id] instanceof String value) {
+                text.clear();
+                PackedText.write(text, fields.get(id).sensitive() ? findHash(fields.get(id), value) : value);
+                texts[id] = text.toByteArray();
+            }
+        }
+        return texts;
+    }
+
+    private String findHash(FieldDefinition field, String value) {
+        boolean isHash = value.startsWith(HASH_MARK) && value.length() >= HASH_MARK.length() + UUID_LENGTH;
+        int prefixLength = value.length() - UUID_LENGTH;
+        String expected = hashPrefix.get();
+        if (expected == null) {
+            hashPrefix.compareAndSet(null, isHash ? value.substring(0, prefixLength) : ownHashPrefix);
+            expected = getHashPrefix();
+        }
+        if (isHash
+                ? prefixLength != expected.length() || !value.startsWith(expected)
+                : !expected.equals(ownHashPrefix)) {
+            // Which rows come first is not defined among threads, so this is no rejection of one row.
+            throw new IllegalArgumentException(
+                    "%s has hashes of two clusters, or both hashes and clear values; for the latter, give --secret-file"
+                            .formatted(field.name()));
+        }
+        return isHash ? value.substring(prefixLength) : options.hasher().hashClearValue(value);
+    }
+
+    private static byte[] requireText(byte[] @Nullable [] texts, FieldDefinition field) {
+        byte[] text = texts[field.id()];
+        if (text == null) {
+            throw EventFormat.createInputError(field.name() + " is required");
+        }
+        return text;
+    }
+}
