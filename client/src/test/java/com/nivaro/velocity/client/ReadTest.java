@@ -7,6 +7,7 @@ import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -90,11 +91,16 @@ class ReadTest extends FakeClusterFixture {
     void limitsHedgesByBudget() {
         AtomicInteger attemptCount = new AtomicInteger();
         cluster.handler = request -> attemptCount.incrementAndGet();
-        Stream.generate(() -> startRead(BOUNDED_STALE.withTimeout(SHORT_TIMEOUT)))
+        var futures = Stream.generate(() -> startRead(BOUNDED_STALE.withTimeout(SHORT_TIMEOUT)))
                 .limit(5_000)
-                .toList()
-                .forEach(future -> assertFailure(future, ErrorCode.NO_QUORUM));
-        assertThat(attemptCount.get()).isLessThanOrEqualTo(5_000 + 500 + 20);
+                .toList();
+        var codes = futures.stream()
+                .map(future -> FakeCluster.getFailure(future).getCode())
+                .toList();
+        // A read that starts after others have timed out is refused without an attempt.
+        assertThat(codes).contains(ErrorCode.NO_QUORUM).isSubsetOf(ErrorCode.NO_QUORUM, ErrorCode.OVERLOADED);
+        int sentCount = Collections.frequency(codes, ErrorCode.NO_QUORUM);
+        assertThat(attemptCount.get()).isLessThanOrEqualTo(sentCount + 500 + 20);
     }
 
     @Test
