@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor;
 
+import com.nivaro.velocity.processor.aggregate.AggregateMemory;
 import com.nivaro.velocity.processor.aggregate.EvaluationRules;
 import com.nivaro.velocity.processor.aggregate.WindowPart;
 import com.nivaro.velocity.processor.definition.DecisionTarget;
@@ -26,7 +27,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /**
  * Measures the windows of one of twelve partitions on one replica: their memory after 90 days at two charges a day, a start,
@@ -120,7 +123,14 @@ final class WindowStoreBenchmark {
         applyCharges(2L * dayCount * cardCount, DAY_MILLIS / 2.0, false);
         printCosts("history", 2L * dayCount * cardCount);
         takeCheckpoint();
-        System.out.printf("%s B per card%n", NativeMemory.getAllocatedBytes() / cardCount);
+        System.out.printf(
+                "B per card: %s allocated, with buffers; in use by key: %s%n",
+                NativeMemory.getAllocatedBytes() / cardCount,
+                state.listAggregateMemory().stream()
+                        .collect(Collectors.groupingBy(
+                                AggregateMemory::key,
+                                TreeMap::new,
+                                Collectors.summingDouble(memory -> (double) memory.bytes() / cardCount))));
         measureStart();
         // The inputs of the running totals expire, so that only the snapshot remains.
         measureEntry(new ByteWriter().writeLong(state.getLogTime() + DAY_MILLIS / 12));

@@ -28,6 +28,7 @@ public final class AggregateResults {
     private static final int SHAPE_AVERAGE = 2;
     private static final int SHAPE_DISTINCT_COUNT = 3;
     private static final int SHAPE_SELECTED_INTEGER = 4;
+    private static final int SHAPE_DEVIATION = 5;
 
     /** By id; null for one that has been dropped. */
     private final @Nullable AggregateDefinition[] aggregates;
@@ -47,7 +48,7 @@ public final class AggregateResults {
 
     private final Coverage[] allCoverages;
     private final KeyDefinition key;
-    /** By id: {@code | index in the results of an average's count, or else the cap: 32 | that of the first column: 16 | shape: 16 |}. */
+    /** By id: {@code | index in the results of the count of an {@code avg} or a {@code stddev}, or else the cap: 32 | that of the first column: 16 | shape: 16 |}. */
     private final long[] shapes;
 
     private final ByteWriter verbatimValue = new ByteWriter();
@@ -70,7 +71,9 @@ public final class AggregateResults {
                     .toList();
             aggregates[index] = aggregate;
             int shape = selectShape(aggregate);
-            long argument = shape == SHAPE_AVERAGE ? columns.getResultIndex(indexes.getLast()) : aggregate.cap();
+            long argument = shape == SHAPE_AVERAGE || shape == SHAPE_DEVIATION
+                    ? columns.getResultIndex(indexes.getLast())
+                    : aggregate.cap();
             shapes[index] = argument << Integer.SIZE
                     | (long) columns.getResultIndex(indexes.getFirst()) << Character.SIZE
                     | shape;
@@ -269,7 +272,8 @@ public final class AggregateResults {
             case COUNT, SUM -> SHAPE_SUM;
             case AVG -> SHAPE_AVERAGE;
             case COUNT_DISTINCT -> SHAPE_DISTINCT_COUNT;
-            case MIN, MAX, FIRST, LAST, STDDEV ->
+            case STDDEV -> SHAPE_DEVIATION;
+            case MIN, MAX, FIRST, LAST ->
                 aggregate.getValueClass() == Long.class ? SHAPE_SELECTED_INTEGER : SHAPE_OTHER;
         };
     }
@@ -289,7 +293,7 @@ public final class AggregateResults {
         };
     }
 
-    /** Writes complete values from {@code firstIndex} on while they are small integers or averages, and returns the index of the next. */
+    /** Writes complete values from {@code firstIndex} on while they have their usual shape, and returns the index of the next. */
     private int writeShapedValues(int firstIndex, ByteWriter writer) {
         long[] results = columns.getResults();
         int offset = writer.reserveBytes((shapes.length - firstIndex) * CompactValues.MAX_PUT_BYTES);
@@ -300,26 +304,44 @@ public final class AggregateResults {
             if ((char) shape == SHAPE_OTHER) {
                 break;
             }
+            long high = results[getResultIndex(shape) + 1];
             long low = results[getResultIndex(shape)];
-            if (!CompactValues.isPayload(low)) {
+            int end = (char) shape == SHAPE_SUM && high == 0 && CompactValues.isPayload(low)
+                    ? CompactValues.putInteger(array, offset, low)
+                    : putOtherShape(index, low, high, array, offset);
+            if (end == offset) {
                 break;
             }
-            if ((char) shape == SHAPE_AVERAGE) {
-                long count = results[(int) (shape >>> Integer.SIZE)];
-                if (results[getResultIndex(shape) + 1] != 0 || count == 0 || !CompactValues.isPayload(count)) {
-                    break;
-                }
-                offset = CompactValues.putAverage(array, offset, low, count);
-            } else if (!isInteger(shape, results)) {
-                break;
-            } else if ((char) shape == SHAPE_SELECTED_INTEGER) {
-                offset = CompactValues.putTime(array, offset, low, columns.getResultTime());
-            } else {
-                offset = CompactValues.putInteger(array, offset, low);
-            }
+            offset = end;
         }
         writer.truncate(offset);
         return index;
+    }
+
+    /** Returns the offset after the value, or {@code offset} if it does not have its usual shape. */
+    private int putOtherShape(int index, long low, long high, byte[] array, int offset) {
+        int shape = (char) shapes[index];
+        int argument = (int) (shapes[index] >>> Integer.SIZE);
+        if (shape == SHAPE_DISTINCT_COUNT) {
+            return low <= argument ? CompactValues.putInteger(array, offset, low) : offset;
+        }
+        if (shape == SHAPE_SUM) {
+            return offset;
+        }
+        long count = shape == SHAPE_SELECTED_INTEGER ? high : columns.getResults()[argument];
+        if (count == 0) {
+            return CompactValues.putNone(array, offset);
+        }
+        if (shape == SHAPE_DEVIATION) {
+            return CompactValues.putDouble(array, offset, computeDouble(index));
+        }
+        if (!CompactValues.isPayload(low | count)) {
+            return offset;
+        }
+        if (shape == SHAPE_SELECTED_INTEGER) {
+            return CompactValues.putTime(array, offset, low, columns.getResultTime());
+        }
+        return high == 0 ? CompactValues.putAverage(array, offset, low, count) : offset;
     }
 
     private static void writeValueOfNoEvents(AggregateFunction function, ByteWriter answer) {

@@ -60,6 +60,15 @@ public final class AggregatedEvent implements MemberValues {
         isApproved = newIsApproved;
     }
 
+    boolean isApproved() {
+        return isApproved;
+    }
+
+    /** They lack the primary key. */
+    FieldValues getFields() {
+        return values;
+    }
+
     long getTime() {
         return time;
     }

@@ -19,10 +19,10 @@ final class CompactValues {
     /** The payload is the time of the values minus the integer. */
     private static final int KIND_AGE = 1;
 
-    /** The payload is the count of an average, and a word with its sum follows. */
+    /** The payload is the count of an average, and a word with its sum follows. A count of 0 stands for any null value, and has no sum. */
     private static final int KIND_AVERAGE = 2;
 
-    /** The payload is the length of the value in the {@code aggregates} encoding, which follows. */
+    /** The payload is the length of the value in the {@code aggregates} encoding, which follows. After 0, 8 bytes of a double follow. */
     private static final int KIND_VERBATIM = 3;
 
     private static final int BITS_PER_BYTE = 7;
@@ -53,6 +53,16 @@ final class CompactValues {
         return putWord(array, putWord(array, offset, count << KIND_BITS | KIND_AVERAGE), sum);
     }
 
+    static int putNone(byte[] array, int offset) {
+        return putWord(array, offset, KIND_AVERAGE);
+    }
+
+    static int putDouble(byte[] array, int offset, double value) {
+        int valueOffset = putWord(array, offset, KIND_VERBATIM);
+        LittleEndian.putLong(array, valueOffset, Double.doubleToRawLongBits(value));
+        return valueOffset + Double.BYTES;
+    }
+
     static void writeVerbatim(ByteWriter value, ByteWriter writer) {
         int offset = writer.reserveBytes(Long.BYTES);
         writer.truncate(putWord(writer.getArray(), offset, (long) value.getSize() << KIND_BITS | KIND_VERBATIM));
@@ -69,9 +79,25 @@ final class CompactValues {
             switch ((int) header & ((1 << KIND_BITS) - 1)) {
                 case KIND_INTEGER -> AggregateValues.writeInteger(answer, payload, 0);
                 case KIND_AGE -> AggregateValues.writeInteger(answer, asOf - payload, 0);
-                case KIND_AVERAGE -> AggregateValues.writeDouble(answer, (double) readWord(values) / (double) payload);
-                default -> answer.writeBytes(values.getArray(), values.skipBytes((int) payload), (int) payload);
+                case KIND_AVERAGE -> expandAverage(payload, values, answer);
+                default -> expandVerbatim((int) payload, values, answer);
             }
+        }
+    }
+
+    private static void expandAverage(long count, ByteReader values, ByteWriter answer) {
+        if (count == 0) {
+            AggregateValues.writeNone(answer);
+        } else {
+            AggregateValues.writeDouble(answer, (double) readWord(values) / (double) count);
+        }
+    }
+
+    private static void expandVerbatim(int length, ByteReader values, ByteWriter answer) {
+        if (length == 0) {
+            AggregateValues.writeDouble(answer, Double.longBitsToDouble(values.readLong()));
+        } else {
+            answer.writeBytes(values.getArray(), values.skipBytes(length), length);
         }
     }
 

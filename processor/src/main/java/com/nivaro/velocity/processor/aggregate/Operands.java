@@ -32,7 +32,7 @@ final class Operands {
     /** A value that is a term of another one, or 0 if a condition fails. */
     private record Derivation(int sourceIndex, Column.Term term, long conditionBit) {}
 
-    private final Condition[] conditions;
+    private final ConditionSet conditions;
     private final Column.Field[] numberFields;
     private final Column.Field[] textFields;
     private final Derivation[] derivations;
@@ -59,7 +59,7 @@ final class Operands {
                 .filter(condition -> !condition.equals(Condition.ALWAYS))
                 .distinct()
                 .toList();
-        conditions = distinctConditions.toArray(Condition[]::new);
+        conditions = new ConditionSet(distinctConditions);
         numberFields = listFields(columns, false);
         textFields = listFields(columns, true);
         conditionBitByColumn = columns.stream()
@@ -86,10 +86,7 @@ final class Operands {
     }
 
     void loadEvent(AggregatedEvent event) {
-        long failedBits = 0;
-        for (int index = 0; index < conditions.length; index++) {
-            failedBits |= conditions[index].matches(event) ? 0 : 1L << index;
-        }
+        long failedBits = conditions.isEmpty() ? 0 : conditions.computeFailedBits(event);
         for (int index = 0; index < numberFields.length; index++) {
             loaded.values[FIRST_NUMBER_INDEX + index] = event.getNumber(numberFields[index]);
         }
@@ -101,7 +98,7 @@ final class Operands {
 
     /** The input may be untrusted. The texts stay in its array. */
     void read(ByteReader input) {
-        long failedBits = conditions.length == 0 ? 0 : input.readVarLong() ^ getAllConditionBits();
+        long failedBits = conditions.isEmpty() ? 0 : input.readVarLong() ^ conditions.getAllBits();
         for (int index = 0; index < numberFields.length; index++) {
             loaded.values[FIRST_NUMBER_INDEX + index] = input.readSignedVarLong();
         }
@@ -112,8 +109,8 @@ final class Operands {
     }
 
     void write(ByteWriter writer) {
-        if (conditions.length > 0) {
-            writer.writeVarLong(loaded.failedConditionBits ^ getAllConditionBits());
+        if (!conditions.isEmpty()) {
+            writer.writeVarLong(loaded.failedConditionBits ^ conditions.getAllBits());
         }
         for (int index = 0; index < numberFields.length; index++) {
             writer.writeSignedVarLong(loaded.values[FIRST_NUMBER_INDEX + index]);
@@ -133,7 +130,7 @@ final class Operands {
     }
 
     boolean isInAnyColumn() {
-        return hasUnconditionalColumn || (conditions.length > 0 && loaded.failedConditionBits != getAllConditionBits());
+        return hasUnconditionalColumn || loaded.failedConditionBits != conditions.getAllBits();
     }
 
     boolean isInColumn(int column) {
@@ -193,29 +190,18 @@ final class Operands {
     }
 
     private void deriveValues(long failedBits) {
+        loaded.failedConditionBits = failedBits;
         long[] values = loaded.values;
-        long magnitudeBits = 0;
-        for (int index = FIRST_NUMBER_INDEX; index < FIRST_NUMBER_INDEX + numberFields.length; index++) {
-            magnitudeBits |= values[index] ^ values[index] >> 63;
-        }
-        int index = getFirstDerivedIndex();
+        int index = values.length - derivations.length;
         for (Derivation derivation : derivations) {
-            long value = (failedBits & derivation.conditionBit) == 0
+            values[index++] = (failedBits & derivation.conditionBit) == 0
                     ? derivation.term.computeValue(values[derivation.sourceIndex])
                     : 0;
-            magnitudeBits |= value ^ value >> 63;
-            values[index++] = value;
         }
-        loaded.failedConditionBits = failedBits;
-        loaded.magnitudeBits = magnitudeBits;
     }
 
     private int getFirstDerivedIndex() {
         return FIRST_NUMBER_INDEX + numberFields.length + textFields.length;
-    }
-
-    private long getAllConditionBits() {
-        return -1L >>> (Long.SIZE - conditions.length);
     }
 
     private int findValueIndex(Column column) {

@@ -37,6 +37,10 @@ public final class Evaluator {
     public long evaluateExpression(Expression expression, boolean usesV010Rules) {
         this.usesV010Rules = usesV010Rules;
         failureBits = 0;
+        long result = expression.linearForm == null ? LinearForm.UNKNOWN : expression.linearForm.evaluate(values);
+        if (result != LinearForm.UNKNOWN) {
+            return result;
+        }
         strings.clear();
         collections.clear();
         return evaluate(expression.root);

@@ -24,6 +24,9 @@ public final class Expression {
     /** Null unless the expression is a conjunction of such tests. */
     final MemberTest @Nullable [] tests;
 
+    /** Null unless the expression has that form. */
+    final @Nullable LinearForm linearForm;
+
     private final List<Member> readMembers;
     private final byte[] encoding;
 
@@ -31,6 +34,7 @@ public final class Expression {
         this.root = root;
         encoding = root.encode();
         tests = MemberTest.matchConjunction(root);
+        linearForm = LinearForm.match(root);
         List<Instruction> accesses =
                 root.listInstructions().stream().filter(Instruction::hasMember).toList();
         readMembers = accesses.stream().map(Instruction::getMember).distinct().toList();
@@ -67,6 +71,11 @@ public final class Expression {
 
     public Instruction getRoot() {
         return root;
+    }
+
+    /** Returns tests that all hold exactly if {@link Evaluator#isSatisfied}, or none if the expression has no such form. */
+    public List<MemberTest> listTests() {
+        return tests == null ? List.of() : List.of(tests);
     }
 
     /** Returns the members of {@code variable} whose value or presence the expression reads. */

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * A comparison of one member with a constant. Most filters are one of these or a conjunction of several, which takes a
  * sixth of the time of their instructions. A test of an absent member does not hold, also if it is negated.
  */
-final class MemberTest {
+public final class MemberTest {
     private final Member member;
     private final long min;
     private final long max;
@@ -44,13 +44,26 @@ final class MemberTest {
         return tests.toArray(MemberTest[]::new);
     }
 
+    public Member getMember() {
+        return member;
+    }
+
+    /** Returns whether the member is an integer or a boolean. */
+    public boolean isNumeric() {
+        return text == null;
+    }
+
+    /** {@code number} is the value of a numeric member that is present. */
+    public boolean holdsForNumber(long number) {
+        return (number >= min && number <= max) != isNegated;
+    }
+
     boolean holdsFor(MemberValues values) {
         if (values.loadMember(member) != MemberValues.Presence.EXACT) {
             return false;
         }
         if (text == null) {
-            long number = values.getNumber(member);
-            return (number >= min && number <= max) != isNegated;
+            return holdsForNumber(values.getNumber(member));
         }
         // The encoding begins with its length, so no text is a prefix of another.
         ByteReader reader = values.openText(member);

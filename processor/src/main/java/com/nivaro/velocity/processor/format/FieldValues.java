@@ -11,15 +11,23 @@ import org.jspecify.annotations.Nullable;
 /** A reusable view of validated {@code fields}, with defaults filled in. It is valid until its array changes. */
 public final class FieldValues {
 
+    /** The {@link #loadCount} at which the field was last stored, or its negation if it was removed, so that a load resets nothing. */
+    private static final int LOAD_NUMBER = 0;
+
+    /** A number, or {@code | index of a text in the array, or the complement of that in the overlay: 32 | length: 32 |}. */
+    private static final int VALUE = 1;
+
+    private static final int DEFAULT_NUMBER = 2;
+    private static final int FLAGS = 3;
+    private static final int SLOT_LONGS = 4;
+    private static final int FLAG_HAS_DEFAULT = 1;
+    private static final int FLAG_MUTABLE = 2;
+
     private final FieldDefinition[] fields;
-    private final long[] numbers;
-    /** The {@link #loadCount} at which each field was last stored, or its negation if it was removed, so that a load resets nothing. */
-    private final long[] loadNumbers;
 
-    /** The index of each stored text in {@link #array}, or the complement of its index in {@link #overlayArray}. */
-    private final int[] offsets;
+    /** {@link #SLOT_LONGS} per field. Each further array or object would cost a load and its barrier per access. */
+    private final long[] slots;
 
-    private final int[] textLengths;
     /** What {@link #writeMutableFields} writes if none is stored or removed, once it has done so. */
     private byte @Nullable [] mutableDefaults;
 
@@ -30,16 +38,18 @@ public final class FieldValues {
 
     public FieldValues(List<FieldDefinition> definitions) {
         fields = definitions.toArray(FieldDefinition[]::new);
-        numbers = new long[fields.length];
-        loadNumbers = new long[fields.length];
-        offsets = new int[fields.length];
-        textLengths = new int[fields.length];
+        slots = new long[SLOT_LONGS * fields.length];
+        for (int id = 0; id < fields.length; id++) {
+            slots[SLOT_LONGS * id + DEFAULT_NUMBER] = fields[id].defaultNumber();
+            slots[SLOT_LONGS * id + FLAGS] =
+                    (fields[id].hasDefault() ? FLAG_HAS_DEFAULT : 0) | (fields[id].mutable() ? FLAG_MUTABLE : 0);
+        }
     }
 
     public void loadFields(byte[] source, int offset, int length) {
         clearFields();
         array = source;
-        decodeFields(reader.wrap(source, offset, length), 0);
+        decodeFields(source, offset, length, 0);
     }
 
     /** Leaves only the defaults. */
@@ -48,57 +58,58 @@ public final class FieldValues {
     }
 
     void setNumber(int id, long number) {
-        loadNumbers[id] = loadCount;
-        numbers[id] = number;
+        slots[SLOT_LONGS * id + VALUE] = number;
+        slots[SLOT_LONGS * id + LOAD_NUMBER] = loadCount;
     }
 
     /** Adds further fields, at most once after a load. */
     public void overlayFields(byte[] source, int offset, int length) {
         overlayArray = source;
-        decodeFields(reader.wrap(source, offset, length), -1);
+        decodeFields(source, offset, length, -1);
     }
 
     public boolean isPresent(int id) {
-        return isStored(id) || (fields[id].hasDefault() && loadNumbers[id] != -loadCount);
+        return isStored(id) || (hasFlag(id, FLAG_HAS_DEFAULT) && !isRemoved(id));
     }
 
     /** Makes the state fields of the key at {@code keyIndex} absent until the next load, also those with a default. */
     public void removeFieldsOfKey(int keyIndex) {
         for (FieldDefinition field : fields) {
             if (field.keyIndex() == keyIndex) {
-                loadNumbers[field.id()] = -loadCount;
+                slots[SLOT_LONGS * field.id() + LOAD_NUMBER] = -loadCount;
             }
         }
     }
 
     /** Returns whether {@link #removeFieldsOfKey} has removed the field. */
     public boolean isRemoved(int id) {
-        return loadNumbers[id] == -loadCount;
+        return slots[SLOT_LONGS * id + LOAD_NUMBER] == -loadCount;
     }
 
     /** Returns whether the field has a value other than by default. */
     public boolean isStored(int id) {
-        return loadNumbers[id] == loadCount;
+        return slots[SLOT_LONGS * id + LOAD_NUMBER] == loadCount;
     }
 
     /** Returns the value of a field that is not a string, or 0 if it is absent. */
     public long getNumber(int id) {
-        return isStored(id) ? numbers[id] : fields[id].defaultNumber();
+        return slots[SLOT_LONGS * id + (isStored(id) ? VALUE : DEFAULT_NUMBER)];
     }
 
     byte[] getTextArray(int id) {
         if (!isStored(id)) {
             return Objects.requireNonNull(fields[id].defaultText());
         }
-        return offsets[id] < 0 ? overlayArray : array;
+        return slots[SLOT_LONGS * id + VALUE] < 0 ? overlayArray : array;
     }
 
     int getTextOffset(int id) {
-        return isStored(id) ? Math.max(offsets[id], ~offsets[id]) : 0;
+        int offset = (int) (slots[SLOT_LONGS * id + VALUE] >> Integer.SIZE);
+        return isStored(id) ? offset ^ offset >> 31 : 0;
     }
 
     int getTextLength(int id) {
-        return isStored(id) ? textLengths[id] : getTextArray(id).length;
+        return isStored(id) ? (int) slots[SLOT_LONGS * id + VALUE] : getTextArray(id).length;
     }
 
     /** Points {@code text} at a string field that is present, and returns it. */
@@ -145,7 +156,7 @@ public final class FieldValues {
     /** Writes the present values of the mutable fields, including defaults. */
     public ByteWriter writeMutableFields(ByteWriter writer) {
         for (int id = 0; id < fields.length; id++) {
-            if (Math.abs(loadNumbers[id]) == loadCount && fields[id].mutable()) {
+            if (hasFlag(id, FLAG_MUTABLE) && (isStored(id) || isRemoved(id))) {
                 return writeEachMutableField(writer);
             }
         }
@@ -168,18 +179,20 @@ public final class FieldValues {
         return writer;
     }
 
-    private void decodeFields(ByteReader encoded, int offsetMask) {
+    private boolean hasFlag(int id, int flag) {
+        return (slots[SLOT_LONGS * id + FLAGS] & flag) != 0;
+    }
+
+    private void decodeFields(byte[] source, int start, int length, int offsetMask) {
+        ByteReader encoded = reader.wrap(source, start, length);
         while (encoded.hasRemaining()) {
             int header = encoded.readVarInt();
-            int id = header >>> 1;
             if ((header & 1) == 0) {
-                setNumber(id, encoded.readSignedVarLong());
+                setNumber(header >>> 1, encoded.readSignedVarLong());
             } else {
-                loadNumbers[id] = loadCount;
                 int offset = encoded.getOffset();
                 PackedText.skip(encoded);
-                offsets[id] = offset ^ offsetMask;
-                textLengths[id] = encoded.getOffset() - offset;
+                setNumber(header >>> 1, (long) (offset ^ offsetMask) << Integer.SIZE | (encoded.getOffset() - offset));
             }
         }
     }

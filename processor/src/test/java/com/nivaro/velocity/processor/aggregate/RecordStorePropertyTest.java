@@ -265,7 +265,7 @@ class RecordStorePropertyTest {
             operands.values[2] = number;
             operands.values[3] = EventOperands.encodeRange(0, text.length);
             operands.texts = text;
-            operands.magnitudeBits = number ^ number >> 63;
+
             update.addEvent(key, time, operands, logTime);
         }
 

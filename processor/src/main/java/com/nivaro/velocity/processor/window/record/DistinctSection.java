@@ -31,23 +31,24 @@ public final class DistinctSection extends Section {
         sortKey[2] = rows.getCell(row, SECOND_WORD_CELL);
     }
 
+    /** A value that has a row in this bucket or a later one changes nothing. */
     @Override
-    boolean tryAddEvent(Rows rows, long time, EventOperands event, long valueIndexes, long logTime) {
-        if (!hasRoom(rows)) {
-            return false;
+    int addEvent(RecordUpdate update, long address, long time, long[] values, long valueIndexes) {
+        if (RowView.isSpilled(address)) {
+            return update.addStagedEvent(this, address, valueIndexes);
+        }
+        long value = values[(int) valueIndexes];
+        if (isText) {
+            loadText(update.getTexts(), EventOperands.getOffset(value), EventOperands.getLength(value));
+        } else {
+            loadWords(value, 0);
         }
         long rowTime = computeRowTime(time);
-        if ((rows.getRowCount() > 0 && rowTime == rows.getLatestTime())
-                || tryExpireRowsBefore(rows, rowTime, logTime)) {
-            long value = event.values[(int) valueIndexes];
-            if (isText) {
-                loadText(event.texts, EventOperands.getOffset(value), EventOperands.getLength(value));
-            } else {
-                loadWords(value, 0);
-            }
-            mergeCells(rows, rowTime);
-        }
-        return true;
+        RowView rows = new RowView(this, address);
+        int row = findLoadedValue(rows);
+        return row >= 0 && rows.getTime(row) >= rowTime
+                ? rows.computeLength()
+                : insertEvent(update, address, rowTime, row, valueIndexes);
     }
 
     @Override
@@ -59,18 +60,21 @@ public final class DistinctSection extends Section {
         } else {
             loadWords(low, isSnapshot ? high : 0);
         }
-        mergeCells(rows, rowTime);
+        int row = findLoadedValue(rows);
+        if (row < 0 || rows.getTime(row) < rowTime) {
+            insertCells(rows, rowTime, row);
+        }
         return true;
     }
 
     @Override
-    void computeResult(Rows rows, int firstRow, int cell, long[] results, int resultIndex) {
-        results[resultIndex] = (long) rows.getRowCount() - firstRow;
-    }
-
-    @Override
-    void loadResults(Rows rows, long asOf, long[] results) {
-        computeResult(rows, rows.findRowAfter(prepareReads(asOf)[0]), FIRST_WORD_CELL, results, getResultIndex(0));
+    int loadResults(long address, long asOf, long[] results) {
+        long[] reads = prepareReads(asOf);
+        RowView rows = new RowView(this, address);
+        if (!isDropped()) {
+            results[decodeResultIndex(reads[1])] = (long) rows.getRowCount() - rows.findRowAfter(reads[0]);
+        }
+        return rows.computeLength();
     }
 
     @Override
@@ -87,19 +91,31 @@ public final class DistinctSection extends Section {
         return time;
     }
 
-    private void mergeCells(Rows rows, long rowTime) {
-        int removedRow = rows.getRowCount();
+    /** Returns the row of the value in {@link #cells}, or -1. */
+    private int findLoadedValue(RowView rows) {
+        int row = rows.getRowCount();
         do {
-            removedRow = rows.findRowBefore(removedRow, FIRST_WORD_CELL, cells[FIRST_WORD_CELL]);
-        } while (removedRow >= 0 && rows.getCell(removedRow, SECOND_WORD_CELL) != cells[SECOND_WORD_CELL]);
-        if (removedRow < 0 || rows.getTime(removedRow) < rowTime) {
-            insertCells(rows, rowTime, removedRow);
+            row = rows.findRowBefore(row, FIRST_WORD_CELL, cells[FIRST_WORD_CELL]);
+        } while (row >= 0 && rows.getCell(row, SECOND_WORD_CELL) != cells[SECOND_WORD_CELL]);
+        return row;
+    }
+
+    /** Like {@link #addEvent}, for the value in {@link #cells}, which has no row but the earlier {@code removedRow}, or -1. */
+    private int insertEvent(RecordUpdate update, long address, long rowTime, int removedRow, long valueIndexes) {
+        Rows rows = update.openRows(this, address);
+        if (!hasRoom(rows)) {
+            return update.addStagedEvent(this, address, valueIndexes);
         }
+        int rowCount = rows.getRowCount();
+        if (tryExpireRowsBefore(rows, rowTime, update.getLogTime())) {
+            insertCells(rows, rowTime, Math.max(-1, removedRow - (rowCount - rows.getRowCount())));
+        }
+        return update.closeRows(this);
     }
 
     /** {@code removedRow} is the earlier one of the value, or -1. */
     private void insertCells(Rows rows, long rowTime, int removedRow) {
-        cells[Rows.TIME_CELL] = rowTime;
+        cells[RowView.TIME_CELL] = rowTime;
         int row = rows.getRowCount();
         while (row > 0 && precedesRow(rows, row - 1)) {
             row--;
@@ -122,8 +138,8 @@ public final class DistinctSection extends Section {
 
     private boolean precedesRow(Rows rows, int row) {
         long time = rows.getTime(row);
-        if (time != cells[Rows.TIME_CELL]) {
-            return cells[Rows.TIME_CELL] < time;
+        if (time != cells[RowView.TIME_CELL]) {
+            return cells[RowView.TIME_CELL] < time;
         }
         long word = rows.getCell(row, FIRST_WORD_CELL);
         return word != cells[FIRST_WORD_CELL]

@@ -18,9 +18,6 @@ public final class EventOperands {
     /** One bit per condition that the event does not satisfy. */
     public long failedConditionBits;
 
-    /** The bitwise OR of all numbers, with each negative one complemented. */
-    public long magnitudeBits;
-
     public EventOperands(int valueCount) {
         if (valueCount > INDEX_MASK + 1) {
             throw new IllegalStateException("an event cannot have valueCount=%s".formatted(valueCount));

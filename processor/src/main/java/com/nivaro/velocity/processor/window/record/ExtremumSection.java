@@ -17,13 +17,17 @@ public final class ExtremumSection extends Section {
         this.isMaximum = isMaximum;
     }
 
-    /** Handles an event that the latest row dominates. */
+    /** An event that the last row dominates changes nothing. */
     @Override
-    boolean tryAddEvent(Rows rows, long time, EventOperands event, long valueIndexes, long logTime) {
+    int addEvent(RecordUpdate update, long address, long time, long[] values, long valueIndexes) {
+        long rowTime = computeRowTime(time);
+        RowView rows = new RowView(this, address);
         int lastRow = rows.getRowCount() - 1;
         return lastRow >= 0
-                && rows.getTime(lastRow) >= computeRowTime(time)
-                && dominates(rows.getCell(lastRow, VALUE_CELL), event.values[(int) valueIndexes]);
+                        && rows.getTime(lastRow) >= rowTime
+                        && dominates(rows.getCell(lastRow, VALUE_CELL), values[(int) valueIndexes])
+                ? rows.computeLength()
+                : update.addStagedEvent(this, address, valueIndexes);
     }
 
     @Override
@@ -37,16 +41,22 @@ public final class ExtremumSection extends Section {
         while (row > 0 && dominates(value, rows.getCell(row - 1, VALUE_CELL))) {
             row--;
         }
-        cells[Rows.TIME_CELL] = rowTime;
+        cells[RowView.TIME_CELL] = rowTime;
         cells[VALUE_CELL] = value;
         rows.replaceRows(row, endRow, cells);
         return true;
     }
 
     @Override
-    void computeResult(Rows rows, int firstRow, int cell, long[] results, int resultIndex) {
-        results[resultIndex] = rows.getCell(firstRow, VALUE_CELL);
-        results[resultIndex + 1] = 1;
+    int loadResults(long address, long asOf, long[] results) {
+        long[] reads = prepareReads(asOf);
+        RowView rows = new RowView(this, address);
+        int row = isDropped() ? rows.getRowCount() : rows.findRowAfter(reads[0]);
+        if (row < rows.getRowCount()) {
+            results[decodeResultIndex(reads[1])] = rows.getCell(row, VALUE_CELL);
+            results[decodeResultIndex(reads[1]) + 1] = 1;
+        }
+        return rows.computeLength();
     }
 
     @Override

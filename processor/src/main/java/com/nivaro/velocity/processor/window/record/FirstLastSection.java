@@ -37,31 +37,17 @@ public final class FirstLastSection extends Section {
         return countCells(column.kind());
     }
 
-    /** Handles an event that is not before the latest row, unless it begins a bucket of {@code first}. */
+    /** An event that is not before the last row replaces it in {@code last}, and changes nothing within its bucket in {@code first}. */
     @Override
-    boolean tryAddEvent(Rows rows, long time, EventOperands event, long valueIndexes, long logTime) {
-        if (rows.getRowCount() == 0 || time < rows.getLatestTime()) {
-            return false;
-        }
-        if (!isLast) {
-            return window.getBucketStart(time) <= rows.getLatestTime();
-        }
-        if (!hasRoom(rows)) {
-            return false;
-        }
-        for (int cell = 1; valueIndexes != 0; cell++, valueIndexes >>>= EventOperands.INDEX_BITS) {
-            int index = (int) valueIndexes & EventOperands.INDEX_MASK;
-            long value = event.values[index];
-            if ((textCells & 1 << cell) != 0) {
-                if (!tryLoadText(cell, event.texts, EventOperands.getOffset(value), EventOperands.getLength(value))) {
-                    return false;
-                }
-            } else if (index != EventOperands.ZERO_INDEX) {
-                loadNumber(cell, value, time);
-            }
-        }
-        replaceRows(rows, 0, 1, time);
-        return true;
+    int addEvent(RecordUpdate update, long address, long time, long[] values, long valueIndexes) {
+        RowView rows = new RowView(this, address);
+        int rowCount = rows.getRowCount();
+        boolean isAdded = rowCount > 0
+                && time >= rows.getTime(rowCount - 1)
+                && (isLast
+                        ? tryOverwriteRow(address, time, values, valueIndexes, update.getTexts())
+                        : window.getBucketStart(time) <= rows.getTime(rowCount - 1));
+        return isAdded ? rows.computeLength() : update.addStagedEvent(this, address, valueIndexes);
     }
 
     @Override
@@ -89,24 +75,34 @@ public final class FirstLastSection extends Section {
                 return false;
             }
         }
-        replaceRows(rows, row, hasRow ? row + 1 : row, time);
+        cells[RowView.TIME_CELL] = time;
+        if (acceptsBackfill) {
+            cells[cellCount - 1] = isBackfilled ? 1 : 0;
+        }
+        rows.replaceRows(row, hasRow ? row + 1 : row, cells);
         return true;
     }
 
     @Override
-    void computeResult(Rows rows, int firstRow, int cell, long[] results, int resultIndex) {
-        results[resultIndex + 1] = 1;
-        if ((textCells & 1 << cell) == 0) {
-            results[resultIndex] = getNumber(rows, firstRow, cell);
-            return;
+    int loadResults(long address, long asOf, long[] results) {
+        long[] reads = prepareReads(asOf);
+        RowView rows = new RowView(this, address);
+        int row = 0;
+        for (int index = 1; index < reads.length; index += 2) {
+            if (index == 1 || reads[index - 1] != reads[index - 3]) {
+                row = rows.findRowAfter(reads[index - 1]);
+            }
+            if (row < rows.getRowCount()) {
+                int cell = (int) reads[index];
+                results[decodeResultIndex(reads[index]) + 1] = 1;
+                if ((textCells & 1 << cell) == 0) {
+                    results[decodeResultIndex(reads[index])] = getNumber(rows, row, cell);
+                } else {
+                    loadTextResult(address, row, columns[index / 2]);
+                }
+            }
         }
-        int index = 0;
-        while (columns[index].cell() != cell) {
-            index++;
-        }
-        ByteWriter text = ((FirstLastTable) columns[index].table()).getResultText();
-        text.clear();
-        writeText(rows, firstRow, cell, text);
+        return rows.computeLength();
     }
 
     @Override
@@ -137,12 +133,40 @@ public final class FirstLastSection extends Section {
         return acceptsBackfill && rows.getCell(row, cellCount - 1) != 0;
     }
 
-    private void replaceRows(Rows rows, int fromRow, int toRow, long time) {
-        cells[Rows.TIME_CELL] = time;
-        if (acceptsBackfill) {
-            cells[cellCount - 1] = isBackfilled ? 1 : 0;
+    /** After false, some cells may have the new values. The event is about to replace all of them. */
+    private boolean tryOverwriteRow(long address, long time, long[] values, long valueIndexes, byte[] texts) {
+        RowView rows = new RowView(this, address);
+        for (int cell = 1; valueIndexes != 0; cell++, valueIndexes >>>= EventOperands.INDEX_BITS) {
+            int index = (int) valueIndexes & EventOperands.INDEX_MASK;
+            long value = values[index];
+            boolean fits = (textCells & 1 << cell) != 0
+                    ? tryOverwriteText(address, cell, texts, value)
+                    : index == EventOperands.ZERO_INDEX || rows.trySetCell(0, cell, encodeNumber(cell, value, time));
+            if (!fits) {
+                return false;
+            }
         }
-        rows.replaceRows(fromRow, toRow, cells);
+        rows.setBaseTime(this, rows.baseTime + time - rows.getTime(0));
+        return !acceptsBackfill || rows.trySetCell(0, cellCount - 1, 0);
+    }
+
+    private boolean tryOverwriteText(long address, int cell, byte[] texts, long range) {
+        RowView rows = new RowView(this, address);
+        boolean fits = tryLoadText(cell, texts, EventOperands.getOffset(range), EventOperands.getLength(range));
+        // A spill reads the row, so it must never have the words of two texts.
+        for (int word = 0; word < TEXT_CELL_COUNT; word++) {
+            fits &= rows.fitsCell(cell + word, cells[cell + word]);
+        }
+        for (int word = 0; word < TEXT_CELL_COUNT && fits; word++) {
+            rows.trySetCell(0, cell + word, cells[cell + word]);
+        }
+        return fits;
+    }
+
+    private void loadTextResult(long address, int row, RecordColumn column) {
+        ByteWriter text = ((FirstLastTable) column.table()).getResultText();
+        text.clear();
+        writeText(new RowView(this, address), row, column.cell(), text);
     }
 
     private boolean tryLoadStagedCells(RecordColumn column, long time) {
@@ -150,12 +174,12 @@ public final class FirstLastSection extends Section {
         if (column.kind() == ValueKind.TEXT) {
             return tryLoadText(column.cell(), textArray, (int) low, (int) operands[2 * column.cell() + 1]);
         }
-        loadNumber(column.cell(), low, time);
+        cells[column.cell()] = encodeNumber(column.cell(), low, time);
         return true;
     }
 
-    private void loadNumber(int cell, long number, long time) {
-        cells[cell] = number - ((timeCells & 1 << cell) == 0 ? 0 : time);
+    private long encodeNumber(int cell, long number, long time) {
+        return number - ((timeCells & 1 << cell) == 0 ? 0 : time);
     }
 
     private boolean tryLoadText(int cell, byte[] array, int offset, int length) {
@@ -166,11 +190,11 @@ public final class FirstLastSection extends Section {
         return length <= TEXT_CELL_COUNT * Long.BYTES;
     }
 
-    private long getNumber(Rows rows, int row, int cell) {
+    private long getNumber(RowView rows, int row, int cell) {
         return rows.getCell(row, cell) + ((timeCells & 1 << cell) == 0 ? 0 : rows.getTime(row));
     }
 
-    private void writeText(Rows rows, int row, int cell, ByteWriter writer) {
+    private void writeText(RowView rows, int row, int cell, ByteWriter writer) {
         int start = writer.getSize();
         for (int word = 0; word < TEXT_CELL_COUNT; word++) {
             writer.writeLong(rows.getCell(row, cell + word));

@@ -98,32 +98,32 @@ public final class RecordStore implements KeyRecords {
         if (!record.tryOpenKey(key)) {
             return;
         }
-        for (int offset = record.getContentOffset(); offset < record.getLength(); offset = rows.getEndOffset()) {
-            Section section = openSection(offset);
-            if (rows.isSpilled()) {
-                for (int index = 0; index < section.columns.length; index++) {
-                    section.columns[index].table().loadResult(key, asOf, results, section.getResultIndex(index));
-                }
-            } else if (!section.isDropped()) {
-                section.loadResults(rows, asOf, results);
+        long end = record.getAddress() + record.getLength();
+        for (long address = record.getAddress() + record.getContentOffset(); address < end; ) {
+            Section section = sections[RowView.getSectionId(address)];
+            if (!RowView.isSpilled(address)) {
+                address += section.loadResults(address, asOf, results);
+                continue;
             }
+            for (int index = 0; index < section.columns.length; index++) {
+                section.columns[index].table().loadResult(key, asOf, results, section.getResultIndex(index));
+            }
+            address += section.headerBytes;
         }
     }
 
-    /** Like {@link #loadResults}, for one column, whose result need not be 0 before. */
+    /** Like {@link #loadResults}, for at least one column, whose result need not be 0 before. */
     public void loadResult(RecordColumn column, WindowKey key, long asOf, long[] results) {
         followClocks();
         Section section = column.section();
-        int index = section.findIndex(column);
-        results[section.getResultIndex(index)] = 0;
-        results[section.getResultIndex(index) + 1] = 0;
-        if (!tryOpenSection(section, key)) {
-            return;
-        }
-        if (rows.isSpilled()) {
-            column.table().loadResult(key, asOf, results, section.getResultIndex(index));
-        } else {
-            section.loadResult(rows, index, asOf, results);
+        int resultIndex = section.getResultIndex(section.findIndex(column));
+        results[resultIndex] = 0;
+        results[resultIndex + 1] = 0;
+        long address = locateSection(section, key);
+        if (address != 0 && RowView.isSpilled(address)) {
+            column.table().loadResult(key, asOf, results, resultIndex);
+        } else if (address != 0) {
+            section.loadResults(address, asOf, results);
         }
     }
 
@@ -240,25 +240,28 @@ public final class RecordStore implements KeyRecords {
 
     /** Opens the section that starts at {@code offset} of the open record. */
     Section openSection(int offset) {
-        Section section = sections[Rows.getSectionId(record.getAddress() + offset)];
+        Section section = sections[RowView.getSectionId(record.getAddress() + offset)];
         rows.openSection(section, offset);
         return section;
     }
 
+    /** Opens a section that starts at or after {@code offset}, or that the record lacks, and returns its length. */
+    int openSectionForChange(Section section, int offset) {
+        int start = skipSectionsBefore(section, offset);
+        if (start < record.getLength() && RowView.getSectionId(record.getAddress() + start) == section.id) {
+            rows.openSection(section, start);
+        } else {
+            rows.openAbsentSection(section, start);
+        }
+        return rows.getLength();
+    }
+
     /**
-     * Opens a section that starts at or after {@code offset}, or that the record lacks, and returns its length. It removes the
+     * Returns the offset, from {@code offset} on, at which the open record has a section or would have it. It removes the
      * dropped sections before it, so that those never fill a record.
      */
-    int openSectionForChange(Section section, int offset) {
-        while (offset < record.getLength()) {
-            int id = Rows.getSectionId(record.getAddress() + offset);
-            if (id > section.id) {
-                break;
-            }
-            if (id == section.id) {
-                rows.openSection(section, offset);
-                return rows.getLength();
-            }
+    int skipSectionsBefore(Section section, int offset) {
+        while (offset < record.getLength() && RowView.getSectionId(record.getAddress() + offset) < section.id) {
             Section stored = openSection(offset);
             if (stored.isDropped()) {
                 stored.storedBytes -= rows.getLength();
@@ -266,8 +269,7 @@ public final class RecordStore implements KeyRecords {
             }
             offset = rows.getEndOffset();
         }
-        rows.openAbsentSection(section, offset);
-        return 0;
+        return offset;
     }
 
     /** Frees what has expired of a record, and moves it if that lets the memory shrink. Returns the fraction of its block that it freed. */
@@ -310,14 +312,26 @@ public final class RecordStore implements KeyRecords {
     }
 
     private boolean tryOpenSection(Section section, WindowKey key) {
+        long address = locateSection(section, key);
+        if (address != 0) {
+            rows.openSection(section, (int) (address - record.getAddress()));
+        }
+        return address != 0;
+    }
+
+    /** Opens the record of a key, and returns the address of a section in it, or 0. */
+    private long locateSection(Section section, WindowKey key) {
         if (record.tryOpenKey(key)) {
-            for (int offset = record.getContentOffset(); offset < record.getLength(); offset = rows.getEndOffset()) {
-                if (openSection(offset).id == section.id) {
-                    return true;
+            long end = record.getAddress() + record.getLength();
+            for (long address = record.getAddress() + record.getContentOffset(); address < end; ) {
+                int id = RowView.getSectionId(address);
+                if (id >= section.id) {
+                    return id == section.id ? address : 0;
                 }
+                address += new RowView(sections[id], address).computeLength();
             }
         }
-        return false;
+        return 0;
     }
 
     private void followColumns() {

@@ -38,7 +38,10 @@ final class RecordTable implements AutoCloseable {
     private static final int SPILLED_BIT = 1 << 15;
 
     /** Apply reads the end of each section, and only a few records have a longer sequence of rows. */
-    private static final int MAX_PREFETCHED_BYTES = 1536;
+    private static final int MAX_PREFETCHED_BYTES = 2560;
+
+    /** A record of this size has enough cache lines to overlap their misses. */
+    private static final int MIN_UNQUEUED_BYTES = 512;
 
     final SlabAllocator allocator = new SlabAllocator();
     final BlockCache blocks = new BlockCache(allocator);
@@ -219,7 +222,11 @@ final class RecordTable implements AutoCloseable {
 
     private void queueRecord(long record, Prefetcher prefetcher) {
         int length = getLength(record);
-        prefetcher.queueRange(record, Math.min(length, MAX_PREFETCHED_BYTES));
+        if (length < MIN_UNQUEUED_BYTES) {
+            prefetcher.queueRange(record, length);
+        } else {
+            prefetcher.loadRange(record, Math.min(length, MAX_PREFETCHED_BYTES));
+        }
         if (length > MAX_PREFETCHED_BYTES) {
             prefetcher.queueWord(record + length - Long.BYTES);
         }

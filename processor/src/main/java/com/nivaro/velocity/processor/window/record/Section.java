@@ -19,15 +19,20 @@ import java.util.stream.Stream;
  */
 public abstract sealed class Section permits TotalsSection, ExtremumSection, DistinctSection, FirstLastSection {
     /** The cells of a row besides its time. */
-    public static final int MAX_VALUE_CELL_COUNT = Rows.MAX_CELL_COUNT - 1;
+    public static final int MAX_VALUE_CELL_COUNT = RowView.MAX_CELL_COUNT - 1;
 
     /** The rest of a record is reserved for the marks of spilled sections. */
-    private static final int MAX_UNSPILLED_RECORD_BYTES = 48 << 10;
+    static final int MAX_UNSPILLED_RECORD_BYTES = 48 << 10;
 
     final int id;
     final int cellCount;
     final int baseBytes;
     final int headerBytes;
+
+    /** The shifts that extract the base time and the widths from the words that end with them. */
+    final int baseShift;
+
+    final int widthShift;
     final TimeWindow window;
 
     /** The row that is being added. */
@@ -75,7 +80,7 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
 
     /** The time of a row is in multiples of {@code unitMillis}. A section is spilled at {@code maxRowCount} rows. */
     Section(int id, TimeWindow window, long unitMillis, int valueCellCount, int maxRowCount) {
-        if (id > Rows.MAX_SECTION_ID || valueCellCount > MAX_VALUE_CELL_COUNT) {
+        if (id > RowView.MAX_SECTION_ID || valueCellCount > MAX_VALUE_CELL_COUNT) {
             throw new IllegalStateException(
                     "a window record cannot have section id=%s with valueCellCount=%s".formatted(id, valueCellCount));
         }
@@ -86,8 +91,10 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
         cellCount = valueCellCount + 1;
         cells = new long[cellCount];
         operands = new long[2 * cellCount];
-        baseBytes = Rows.computeBaseBytes(unitMillis);
-        headerBytes = Rows.computeHeaderBytes(baseBytes, cellCount);
+        baseBytes = RowView.computeBaseBytes(unitMillis);
+        headerBytes = RowView.computeHeaderBytes(baseBytes, cellCount);
+        baseShift = Long.SIZE - Byte.SIZE * baseBytes;
+        widthShift = Long.SIZE - Byte.SIZE * (headerBytes - RowView.FIXED_HEADER_BYTES - baseBytes);
     }
 
     /** Returns a divisor of the start of every bucket. */
@@ -154,7 +161,12 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
     }
 
     final int getResultIndex(int columnIndex) {
-        return (int) (reads[2 * columnIndex + 1] >>> Integer.SIZE);
+        return decodeResultIndex(reads[2 * columnIndex + 1]);
+    }
+
+    /** {@code target} is the second long of a column in {@link #prepareReads}. */
+    static int decodeResultIndex(long target) {
+        return (int) (target >>> Integer.SIZE);
     }
 
     /** Stages the operands of a new event. See {@link EventOperands#INDEX_BITS} for {@code valueIndexes}. */
@@ -171,10 +183,20 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
     }
 
     /**
-     * Adds a new event without staging it, if that is simple. Otherwise it returns false, and has at most removed expired rows.
-     * See {@link EventOperands#INDEX_BITS} for {@code valueIndexes}.
+     * Adds the event of {@code update} to this section at {@code address}, and returns the section's new length. It handles the
+     * frequent cases in a {@link RowView}, and passes the others to {@link RecordUpdate#addStagedEvent}.
+     *
+     * @param valueIndexes see {@link EventOperands#INDEX_BITS}
      */
-    abstract boolean tryAddEvent(Rows rows, long time, EventOperands event, long valueIndexes, long logTime);
+    abstract int addEvent(RecordUpdate update, long address, long time, long[] values, long valueIndexes);
+
+    /** A cutoff that is up to a second old only delays the freeing of entries. */
+    final long getRetentionCutoff(long logTime) {
+        if (logTime < retentionStart || logTime >= retentionEnd) {
+            computeRetentionCutoff(logTime);
+        }
+        return retentionCutoff;
+    }
 
     /** Prepares for a new row at {@code rowTime}, or returns false if that has expired. */
     final boolean tryExpireRowsBefore(Rows rows, long rowTime, long logTime) {
@@ -265,29 +287,6 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
         return reads;
     }
 
-    /** Writes the result of each column at its index, unless it is 0. The section has a row. */
-    void loadResults(Rows rows, long asOf, long[] results) {
-        long[] columnReads = prepareReads(asOf);
-        int row = 0;
-        for (int index = 0; index < columnReads.length; index += 2) {
-            if (index == 0 || columnReads[index] != columnReads[index - 2]) {
-                row = rows.findRowAfter(columnReads[index]);
-            }
-            if (row < rows.getRowCount()) {
-                long read = columnReads[index + 1];
-                computeResult(rows, row, (int) read, results, (int) (read >>> Integer.SIZE));
-            }
-        }
-    }
-
-    /** Like {@link #loadResults}, for one column. The section may have no row. */
-    final void loadResult(Rows rows, int columnIndex, long asOf, long[] results) {
-        int row = rows.findRowAfter(prepareReads(asOf)[2 * columnIndex]);
-        if (row < rows.getRowCount()) {
-            computeResult(rows, row, (int) reads[2 * columnIndex + 1], results, getResultIndex(columnIndex));
-        }
-    }
-
     /** Returns the time of the row that takes an event. */
     final long computeRowTime(long eventTime) {
         if (unitMillis == 1) {
@@ -321,8 +320,11 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
      */
     abstract boolean tryMergeRow(Rows rows, long rowTime, boolean isSnapshot);
 
-    /** Writes the result of the column at {@code cell} as {@link AggregateTable#loadResult} does. {@code firstRow} is the first in its window. */
-    abstract void computeResult(Rows rows, int firstRow, int cell, long[] results, int resultIndex);
+    /**
+     * Writes the result of each column at its index, as {@link AggregateTable#loadResult} does, unless it is 0. The section at
+     * {@code address} has a row. Returns its length.
+     */
+    abstract int loadResults(long address, long asOf, long[] results);
 
     abstract void writeEntry(Rows rows, int row, RecordColumn column, ByteWriter snapshot);
 
@@ -366,14 +368,6 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
             readEnd = Math.min(readEnd, columns[index].computeNextReadTime(asOf));
             linearReadTime = Math.max(linearReadTime, columns[index].getLinearReadTime());
         }
-    }
-
-    /** A cutoff that is up to a second old only delays the freeing of entries. */
-    private long getRetentionCutoff(long logTime) {
-        if (logTime < retentionStart || logTime >= retentionEnd) {
-            computeRetentionCutoff(logTime);
-        }
-        return retentionCutoff;
     }
 
     private void computeRetentionCutoff(long logTime) {

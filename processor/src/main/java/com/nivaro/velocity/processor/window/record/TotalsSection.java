@@ -4,7 +4,6 @@ import com.nivaro.velocity.processor.window.SumTable;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import java.util.Arrays;
 
 /**
  * The counts and sums of {@link SumTable}s, with a row per bucket. A cell is the total of its own and all earlier rows, so
@@ -19,17 +18,9 @@ public final class TotalsSection extends Section {
     /** By cell. */
     private final long[] differences;
 
-    /** The value indexes that select {@link #differences}. */
-    private final long differenceIndexes;
-
     public TotalsSection(int id, TimeWindow window, int valueCellCount) {
         super(id, window, getBucketUnitMillis(window), valueCellCount, MAX_ROW_COUNT);
         differences = new long[cellCount];
-        long indexes = 0;
-        for (int cell = valueCellCount; cell > 0; cell--) {
-            indexes = indexes << EventOperands.INDEX_BITS | cell;
-        }
-        differenceIndexes = indexes;
     }
 
     @Override
@@ -38,65 +29,70 @@ public final class TotalsSection extends Section {
     }
 
     @Override
-    boolean tryAddEvent(Rows rows, long time, EventOperands event, long valueIndexes, long logTime) {
-        if (event.magnitudeBits >>> MAX_OPERAND_BITS != 0 || rows.hasFullCell() || !hasRoom(rows)) {
-            return false;
-        }
+    int addEvent(RecordUpdate update, long address, long time, long[] values, long valueIndexes) {
         long rowTime = computeRowTime(time);
-        if (rows.getRowCount() > 0 && rowTime == rows.getLatestTime()) {
-            rows.addToRow(rows.getRowCount() - 1, event.values, valueIndexes);
-        } else if (!areAllZero(event.values, valueIndexes) && tryExpireRowsBefore(rows, rowTime, logTime)) {
-            if (rows.hasFullCell()) {
-                return false;
-            }
-            addValues(rows, rowTime, event.values, valueIndexes);
+        RowView rows = new RowView(this, address);
+        int lastRow = rows.getRowCount() - 1;
+        if (lastRow < 0 || rows.getTime(lastRow) != rowTime) {
+            return appendEvent(update, address, rowTime, values, valueIndexes);
         }
-        return true;
+        long remaining = rows.addToFittingCells(lastRow, values, valueIndexes);
+        return remaining == 0 ? rows.computeLength() : update.addStagedEvent(this, address, remaining);
     }
 
     @Override
     boolean tryMergeRow(Rows rows, long rowTime, boolean isSnapshot) {
-        int row = isSnapshot ? rows.findUniqueRowAfter(rowTime) - 1 : -1;
-        boolean replacesEntry = row >= 0 && rows.getTime(row) == rowTime;
-        Arrays.fill(differences, 0);
+        int nextRow = rows.findUniqueRowAfter(rowTime);
+        boolean hasRow = nextRow > 0 && rows.getTime(nextRow - 1) == rowTime;
+        int changedCells = 0;
         for (int remaining = stagedCells; remaining != 0; remaining &= remaining - 1) {
             int cell = Integer.numberOfTrailingZeros(remaining);
             long low = operands[2 * cell];
             if (low >> MAX_OPERAND_BITS != low >> 63 || low >> 63 != operands[2 * cell + 1]) {
                 return false;
             }
-            differences[cell] = replacesEntry ? low - sumRows(rows, row, row, cell) : low;
+            differences[cell] = isSnapshot && hasRow ? low - sumRows(rows, nextRow - 1, nextRow - 1, cell) : low;
+            changedCells |= differences[cell] == 0 ? 0 : 1 << cell;
         }
-        if (areAllZero(differences, differenceIndexes)) {
-            return true;
+        if (changedCells == 0 || rows.hasFullCell()) {
+            return changedCells == 0;
         }
-        if (rows.hasFullCell()) {
-            return false;
+        if (!hasRow) {
+            cells[RowView.TIME_CELL] = rowTime;
+            for (int cell = 1; cell < cellCount; cell++) {
+                cells[cell] = (nextRow == 0 ? 0 : rows.getCell(nextRow - 1, cell))
+                        + (differences[cell] & -(changedCells >> cell & 1));
+            }
+            rows.replaceRows(nextRow, nextRow, cells);
         }
-        addValues(rows, rowTime, differences, differenceIndexes);
+        for (int row = hasRow ? nextRow - 1 : nextRow + 1; row < rows.getRowCount(); row++) {
+            for (int remaining = changedCells; remaining != 0; remaining &= remaining - 1) {
+                int cell = Integer.numberOfTrailingZeros(remaining);
+                rows.addToCell(row, cell, differences[cell]);
+            }
+        }
         return true;
     }
 
     /** Columns of one window are adjacent, and share the search for its first row. */
     @Override
-    void loadResults(Rows rows, long asOf, long[] results) {
+    int loadResults(long address, long asOf, long[] results) {
         long[] reads = prepareReads(asOf);
+        RowView rows = new RowView(this, address);
         int lastRow = rows.getRowCount() - 1;
         long cutoff = Long.MIN_VALUE;
         int excludedRow = -1;
-        for (int index = 0; index < reads.length; index += 2) {
-            if (reads[index] != cutoff) {
-                cutoff = reads[index];
+        for (int index = 1; index < reads.length; index += 2) {
+            if (reads[index - 1] != cutoff) {
+                cutoff = reads[index - 1];
                 excludedRow = rows.findUniqueRowAfter(cutoff) - 1;
             }
-            long read = reads[index + 1];
-            storeSum(rows.subtractCells(lastRow, excludedRow, (int) read), results, (int) (read >>> Integer.SIZE));
+            long target = reads[index];
+            long sum = rows.subtractCells(lastRow, excludedRow, (int) target);
+            results[decodeResultIndex(target) + 1] = sum >> 63;
+            results[decodeResultIndex(target)] = sum;
         }
-    }
-
-    @Override
-    void computeResult(Rows rows, int firstRow, int cell, long[] results, int resultIndex) {
-        storeSum(sumRows(rows, firstRow, rows.getRowCount() - 1, cell), results, resultIndex);
+        return rows.computeLength();
     }
 
     @Override
@@ -117,26 +113,26 @@ public final class TotalsSection extends Section {
         return time;
     }
 
-    /** Adds to the row of {@code rowTime}, which it creates if necessary, and to all later rows. */
-    private void addValues(Rows rows, long rowTime, long[] values, long valueIndexes) {
+    /** Like {@link #addEvent}, for an event that is not in the bucket of the last row. */
+    private int appendEvent(RecordUpdate update, long address, long rowTime, long[] values, long valueIndexes) {
+        long cutoff = getRetentionCutoff(update.getLogTime());
+        RowView rows = new RowView(this, address);
+        if (rowTime <= cutoff || areAllZero(values, valueIndexes)) {
+            return rows.computeLength();
+        }
         int rowCount = rows.getRowCount();
-        int row = rowCount == 0 || rowTime > rows.getLatestTime() ? rowCount : rows.findUniqueRowAfter(rowTime - 1);
-        boolean hasRow = row < rowCount ? rows.getTime(row) == rowTime : rows.tryRepeatLastRow(rowTime);
-        if (!hasRow) {
-            insertRow(rows, row++, rowTime, values, valueIndexes);
+        if (rowCount == 0
+                || rowCount >= MAX_ROW_COUNT
+                || rowTime < rows.getTime(rowCount - 1)
+                || rows.isExpiryDue(cutoff)
+                || !rows.fitsTime(rowTime)
+                || update.getRecordLength() + rows.rowBytes > MAX_UNSPILLED_RECORD_BYTES) {
+            return update.addStagedEvent(this, address, valueIndexes);
         }
-        for (; row < rows.getRowCount(); row++) {
-            rows.addToRow(row, values, valueIndexes);
-        }
-    }
-
-    private void insertRow(Rows rows, int row, long rowTime, long[] values, long valueIndexes) {
-        cells[Rows.TIME_CELL] = rowTime;
-        for (int cell = 1; cell < cellCount; cell++, valueIndexes >>>= EventOperands.INDEX_BITS) {
-            cells[cell] = (row == 0 ? 0 : rows.getCell(row - 1, cell))
-                    + values[(int) valueIndexes & EventOperands.INDEX_MASK];
-        }
-        rows.replaceRows(row, row, cells);
+        long nextAddress = update.growSection(this, address, rows.computeLength(), rows.rowBytes);
+        rows.repeatLastRow(nextAddress, rowTime);
+        long remaining = rows.addToFittingCells(rowCount, values, valueIndexes);
+        return remaining == 0 ? rows.computeLength() : update.addStagedEvent(this, nextAddress, remaining);
     }
 
     private static boolean areAllZero(long[] values, long valueIndexes) {
@@ -144,11 +140,6 @@ public final class TotalsSection extends Section {
             valueIndexes >>>= EventOperands.INDEX_BITS;
         }
         return valueIndexes == 0;
-    }
-
-    private static void storeSum(long sum, long[] results, int resultIndex) {
-        results[resultIndex] = sum;
-        results[resultIndex + 1] = sum >> 63;
     }
 
     private static long sumRows(Rows rows, int firstRow, int lastRow, int cell) {

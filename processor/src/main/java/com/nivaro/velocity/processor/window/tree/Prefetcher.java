@@ -34,6 +34,15 @@ public final class Prefetcher {
         queueWord(lastWord);
     }
 
+    /** Like {@link #queueRange}, but loads the range at once. */
+    public void loadRange(long address, int byteCount) {
+        long sum = RawMemory.getLong(address + byteCount - Long.BYTES);
+        for (int offset = 0; offset < byteCount - Long.BYTES; offset += CACHE_LINE_BYTES) {
+            sum += RawMemory.getLong(address + offset);
+        }
+        checksum += sum;
+    }
+
     public void drainQueue() {
         long sum = 0;
         for (int index = 0; index < addressCount; index++) {

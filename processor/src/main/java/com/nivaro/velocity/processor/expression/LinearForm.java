@@ -1,0 +1,93 @@
+package com.nivaro.velocity.processor.expression;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A chain of integer members and constants that are added or subtracted, or a comparison of two chains. Most limits and
+ * values have this form. It yields a result only in the plain case, and leaves every other to the instructions.
+ */
+final class LinearForm {
+    /** Stands for no result. A chain that has this value merely takes the slower path. */
+    static final long UNKNOWN = Long.MIN_VALUE;
+
+    /** {@code member} is null for a constant. */
+    private record Term(@Nullable Member member, long constant, boolean isSubtracted) {}
+
+    private final Term[] left;
+
+    /** Null unless the form is a comparison. */
+    private final Term @Nullable [] right;
+
+    private final boolean holdsIfLess;
+    private final boolean holdsIfEqual;
+
+    private LinearForm(Term[] left, Term @Nullable [] right, Opcode opcode) {
+        this.left = left;
+        this.right = right;
+        holdsIfLess = opcode != Opcode.EQUALS;
+        holdsIfEqual = opcode != Opcode.LESS;
+    }
+
+    /** Returns null if {@code root} has another form. */
+    static @Nullable LinearForm match(Instruction root) {
+        if (root.opcode != Opcode.EQUALS && root.opcode != Opcode.LESS && root.opcode != Opcode.LESS_EQUALS) {
+            Term[] chain = matchChain(root);
+            return chain == null ? null : new LinearForm(chain, null, root.opcode);
+        }
+        Term[] left = matchChain(root.operands[0]);
+        Term[] right = matchChain(root.operands[1]);
+        return left == null || right == null ? null : new LinearForm(left, right, root.opcode);
+    }
+
+    /** Returns {@link #UNKNOWN} if a member is not exact or a step overflows. */
+    long evaluate(MemberValues values) {
+        long leftSum = sumTerms(left, values);
+        if (right == null || leftSum == UNKNOWN) {
+            return leftSum;
+        }
+        long rightSum = sumTerms(right, values);
+        if (rightSum == UNKNOWN) {
+            return UNKNOWN;
+        }
+        return (leftSum < rightSum ? holdsIfLess : leftSum == rightSum && holdsIfEqual) ? 1 : 0;
+    }
+
+    private static long sumTerms(Term[] terms, MemberValues values) {
+        long sum = 0;
+        for (Term term : terms) {
+            long value = term.constant;
+            if (term.member != null) {
+                if (values.loadMember(term.member) != MemberValues.Presence.EXACT) {
+                    return UNKNOWN;
+                }
+                value = values.getNumber(term.member);
+            }
+            long addend = term.isSubtracted ? -value : value;
+            long next = sum + addend;
+            if (value == UNKNOWN || ((sum ^ next) & (addend ^ next)) < 0) {
+                return UNKNOWN;
+            }
+            sum = next;
+        }
+        return sum;
+    }
+
+    private static Term @Nullable [] matchChain(Instruction chain) {
+        List<Term> terms = new ArrayList<>();
+        for (Instruction rest = chain; ; rest = rest.operands[0]) {
+            boolean isOperation = rest.opcode == Opcode.ADD || rest.opcode == Opcode.SUBTRACT;
+            Instruction operand = isOperation ? rest.operands[1] : rest;
+            if (operand.type != ValueType.INT
+                    || (operand.opcode != Opcode.MEMBER && operand.opcode != Opcode.CONSTANT)) {
+                return null;
+            }
+            terms.addFirst(new Term(
+                    operand.hasMember() ? operand.getMember() : null, operand.number, rest.opcode == Opcode.SUBTRACT));
+            if (!isOperation) {
+                return terms.toArray(Term[]::new);
+            }
+        }
+    }
+}
