@@ -56,6 +56,7 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 | State | The window store | [Windows](design/windows.md) |
 | | Aggregate functions and long windows | [Aggregates](design/aggregates.md) |
 | | One record per key | [Window records](design/window-records.md) |
+| | Generated code for window records | [Generated code](design/generated-code.md) |
 | | Secondary keys | [Delta streams](design/delta-streams.md) |
 | | Features of all keys in one call | [Feature sets](design/feature-sets.md) |
 | | Decisions and idempotency keys | [Decisions](design/decisions.md) |

@@ -9,6 +9,7 @@ import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.processor.window.WindowKey;
 import com.nivaro.velocity.processor.window.WindowStore;
 import com.nivaro.velocity.processor.window.record.RecordColumn;
+import com.nivaro.velocity.processor.window.record.RecordReader;
 import com.nivaro.velocity.processor.window.record.RecordStore;
 import com.nivaro.velocity.processor.window.record.RecordUpdate;
 import com.nivaro.velocity.processor.window.tree.WindowSpec;
@@ -48,6 +49,7 @@ public final class ColumnStore implements AutoCloseable {
     private final RecordStore records;
     private final ColumnTable[] tables;
     private final RecordUpdate update;
+
     private final WindowKey tableKey = new WindowKey();
 
     /** For each column, its index in the store, or an index after those of the store. */
@@ -57,6 +59,9 @@ public final class ColumnStore implements AutoCloseable {
 
     /** Two longs per slot, as in {@link AggregateTable#loadResult}. */
     private final long[] results;
+
+    /** Null until the first read, which only the latest version gets. */
+    private @Nullable RecordReader reader;
 
     private long resultTime;
 
@@ -94,10 +99,6 @@ public final class ColumnStore implements AutoCloseable {
         store.retainColumns(liveSlots, getTables());
         if (!tables.isEmpty()) {
             store.attachRecords(records);
-        }
-        for (int index = 0; index < tables.size(); index++) {
-            RecordColumn state = tables.get(index).state;
-            state.section().setResultIndex(state, 2 * slotByColumn[replayedCount + index]);
         }
         Operands operands = new Operands(columns);
         update = new RecordUpdate(
@@ -427,7 +428,7 @@ public final class ColumnStore implements AutoCloseable {
             store.read(key, asOf, results);
         } else {
             store.beginAccess();
-            records.loadResult(tables[column - replayedCount].state, key, asOf, results);
+            getReader().loadResult(column - replayedCount, key, asOf, results);
         }
     }
 
@@ -492,11 +493,19 @@ public final class ColumnStore implements AutoCloseable {
         records.addStagedValues(key, time, logTime);
     }
 
+    private RecordReader getReader() {
+        if (reader == null) {
+            reader = new RecordReader(
+                    records, Arrays.stream(tables).map(table -> table.state).toList(), 2 * store.getColumnCount());
+        }
+        return reader;
+    }
+
     private void loadTableResults(WindowKey key, long asOf) {
         resultTime = asOf;
         if (tables.length > 0) {
             Arrays.fill(results, 2 * store.getColumnCount(), results.length, 0);
-            records.loadResults(key, asOf, results);
+            getReader().loadResults(key, asOf, results);
         }
     }
 

@@ -25,7 +25,7 @@ final class Operands {
     private static final int MAX_TEXT_BYTES = Limits.MAX_EVENT_BYTES;
 
     /** The index of the value that counts add. The fields follow it. */
-    private static final int ONE_INDEX = EventOperands.ZERO_INDEX + 1;
+    private static final int ONE_INDEX = 0;
 
     private static final int FIRST_NUMBER_INDEX = ONE_INDEX + 1;
 
@@ -37,7 +37,7 @@ final class Operands {
     private final Column.Field[] textFields;
     private final Derivation[] derivations;
 
-    /** Its values are the constants, the numeric fields, the texts and the derivations. */
+    /** Its values are the 1 of counts, the numeric fields, the texts and the derivations. */
     private final EventOperands loaded;
 
     private final int[] valueIndexByColumn;
@@ -144,14 +144,7 @@ final class Operands {
 
     /** Stages the operand of a column in the cell of its section. */
     void stageOperand(int column, RecordColumn state) {
-        long value = getNumber(column);
-        if (state.kind() == RecordColumn.ValueKind.TEXT) {
-            state.section()
-                    .stageText(
-                            state.cell(), loaded.texts, EventOperands.getOffset(value), EventOperands.getLength(value));
-        } else {
-            state.section().stageNumber(state.cell(), value, value >> 63);
-        }
+        state.section().stageValue(state.cell(), state.kind(), loaded, valueIndexByColumn[column]);
     }
 
     private void loadTexts(AggregatedEvent event) {

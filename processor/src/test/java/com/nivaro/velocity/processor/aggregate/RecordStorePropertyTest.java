@@ -15,6 +15,7 @@ import com.nivaro.velocity.processor.window.WindowStore;
 import com.nivaro.velocity.processor.window.record.EventOperands;
 import com.nivaro.velocity.processor.window.record.RecordColumn;
 import com.nivaro.velocity.processor.window.record.RecordCursor;
+import com.nivaro.velocity.processor.window.record.RecordReader;
 import com.nivaro.velocity.processor.window.record.RecordSnapshots;
 import com.nivaro.velocity.processor.window.record.RecordStore;
 import com.nivaro.velocity.processor.window.record.RecordUpdate;
@@ -186,6 +187,7 @@ class RecordStorePropertyTest {
         private final List<AggregateTable> expectedTables;
         private final WindowStore expectedStore;
         private final RecordUpdate update;
+        private final RecordReader reader;
 
         /** Its values are 0, 1, the number and the text. */
         private final EventOperands operands = new EventOperands(4);
@@ -212,6 +214,7 @@ class RecordStorePropertyTest {
                     new BitSet(), states.stream().map(RecordColumn::table).toList());
             boolean keepsExpiredEntries = random.nextBoolean();
             List.of(store, expectedStore).forEach(each -> each.setKeepsExpiredEntries(keepsExpiredEntries));
+            reader = new RecordReader(records, states, 0);
             update = new RecordUpdate(
                     records,
                     states.stream()
@@ -273,10 +276,7 @@ class RecordStorePropertyTest {
             WindowKey key = wrapKey(keyIndex);
             long asOf = logTime + (random.nextBoolean() ? 0 : random.nextInt(10_000));
             long[] results = new long[2 * columns.size()];
-            for (int index = 0; index < columns.size(); index++) {
-                states.get(index).section().setResultIndex(states.get(index), 2 * index);
-            }
-            records.loadResults(key, asOf, results);
+            reader.loadResults(key, asOf, results);
             for (int index = 0; index < columns.size(); index++) {
                 RecordColumn state = states.get(index);
                 AggregateTable expected = expectedTables.get(index);
@@ -284,8 +284,11 @@ class RecordStorePropertyTest {
                 expected.loadResult(key, asOf, expectedResults, 2 * index);
                 String expectedResult = describeResult(index, expected, expectedResults);
                 assertThat(describeResult(index, state.table(), results)).isEqualTo(expectedResult);
-                records.loadResult(state, key, asOf, results);
-                assertThat(describeResult(index, state.table(), results)).isEqualTo(expectedResult);
+                long[] singleResults = new long[results.length];
+                Arrays.fill(singleResults, -1);
+                reader.loadResult(index, key, asOf, singleResults);
+                assertThat(describeResult(index, state.table(), singleResults)).isEqualTo(expectedResult);
+                reader.loadResults(key, asOf, results);
 
                 long cutoff = expected.getWindow().getCutoff(expected.getRetentionTime(logTime));
                 assertThat(encodeEntries(cutoff, () -> records.openEntries(state, key, cutoff)))

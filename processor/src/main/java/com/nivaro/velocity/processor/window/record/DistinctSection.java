@@ -31,24 +31,31 @@ public final class DistinctSection extends Section {
         sortKey[2] = rows.getCell(row, SECOND_WORD_CELL);
     }
 
-    /** A value that has a row in this bucket or a later one changes nothing. */
     @Override
-    int addEvent(RecordUpdate update, long address, long time, long[] values, long valueIndexes) {
-        if (RowView.isSpilled(address)) {
-            return update.addStagedEvent(this, address, valueIndexes);
-        }
-        long value = values[(int) valueIndexes];
+    SectionLayout describeLayout() {
+        return new SectionLayout(id, SectionLayout.Kind.DISTINCT, cellCount, baseBytes, false);
+    }
+
+    /** Loads one of {@link EventOperands#values}, and returns its row, or -1. */
+    int findValue(byte[] texts, long value, long firstRow, int rowCount, long widths) {
         if (isText) {
-            loadText(update.getTexts(), EventOperands.getOffset(value), EventOperands.getLength(value));
+            loadText(texts, EventOperands.getOffset(value), EventOperands.getLength(value));
         } else {
             loadWords(value, 0);
         }
-        long rowTime = computeRowTime(time);
-        RowView rows = new RowView(this, address);
-        int row = findLoadedValue(rows);
-        return row >= 0 && rows.getTime(row) >= rowTime
-                ? rows.computeLength()
-                : insertEvent(update, address, rowTime, row, valueIndexes);
+        return RowFormat.findPair(firstRow, rowCount, widths, cells[FIRST_WORD_CELL], cells[SECOND_WORD_CELL]);
+    }
+
+    /** Adds the value of {@link #findValue}, which has no row but the earlier {@code foundRow}, or returns false if the rows are full. */
+    boolean tryInsertValue(Rows rows, long rowTime, int foundRow, long logTime) {
+        if (!hasRoom(rows)) {
+            return false;
+        }
+        int rowCount = rows.getRowCount();
+        if (tryExpireRowsBefore(rows, rowTime, logTime)) {
+            insertCells(rows, rowTime, Math.max(-1, foundRow - (rowCount - rows.getRowCount())));
+        }
+        return true;
     }
 
     @Override
@@ -60,21 +67,11 @@ public final class DistinctSection extends Section {
         } else {
             loadWords(low, isSnapshot ? high : 0);
         }
-        int row = findLoadedValue(rows);
+        int row = rows.findPair(cells[FIRST_WORD_CELL], cells[SECOND_WORD_CELL]);
         if (row < 0 || rows.getTime(row) < rowTime) {
             insertCells(rows, rowTime, row);
         }
         return true;
-    }
-
-    @Override
-    int loadResults(long address, long asOf, long[] results) {
-        long[] reads = prepareReads(asOf);
-        RowView rows = new RowView(this, address);
-        if (!isDropped()) {
-            results[decodeResultIndex(reads[1])] = (long) rows.getRowCount() - rows.findRowAfter(reads[0]);
-        }
-        return rows.computeLength();
     }
 
     @Override
@@ -91,31 +88,9 @@ public final class DistinctSection extends Section {
         return time;
     }
 
-    /** Returns the row of the value in {@link #cells}, or -1. */
-    private int findLoadedValue(RowView rows) {
-        int row = rows.getRowCount();
-        do {
-            row = rows.findRowBefore(row, FIRST_WORD_CELL, cells[FIRST_WORD_CELL]);
-        } while (row >= 0 && rows.getCell(row, SECOND_WORD_CELL) != cells[SECOND_WORD_CELL]);
-        return row;
-    }
-
-    /** Like {@link #addEvent}, for the value in {@link #cells}, which has no row but the earlier {@code removedRow}, or -1. */
-    private int insertEvent(RecordUpdate update, long address, long rowTime, int removedRow, long valueIndexes) {
-        Rows rows = update.openRows(this, address);
-        if (!hasRoom(rows)) {
-            return update.addStagedEvent(this, address, valueIndexes);
-        }
-        int rowCount = rows.getRowCount();
-        if (tryExpireRowsBefore(rows, rowTime, update.getLogTime())) {
-            insertCells(rows, rowTime, Math.max(-1, removedRow - (rowCount - rows.getRowCount())));
-        }
-        return update.closeRows(this);
-    }
-
     /** {@code removedRow} is the earlier one of the value, or -1. */
     private void insertCells(Rows rows, long rowTime, int removedRow) {
-        cells[RowView.TIME_CELL] = rowTime;
+        cells[RowFormat.TIME_CELL] = rowTime;
         int row = rows.getRowCount();
         while (row > 0 && precedesRow(rows, row - 1)) {
             row--;
@@ -138,8 +113,8 @@ public final class DistinctSection extends Section {
 
     private boolean precedesRow(Rows rows, int row) {
         long time = rows.getTime(row);
-        if (time != cells[RowView.TIME_CELL]) {
-            return cells[RowView.TIME_CELL] < time;
+        if (time != cells[RowFormat.TIME_CELL]) {
+            return cells[RowFormat.TIME_CELL] < time;
         }
         long word = rows.getCell(row, FIRST_WORD_CELL);
         return word != cells[FIRST_WORD_CELL]

@@ -2,14 +2,6 @@ package com.nivaro.velocity.processor.window.record;
 
 /** What a {@link RecordUpdate} reads of one event. Reusable. */
 public final class EventOperands {
-    /** The index of a value that is always 0. */
-    public static final int ZERO_INDEX = 0;
-
-    /** The indexes of all cells of a section fit one long, with that of the first cell in its lowest bits. */
-    static final int INDEX_BITS = 9;
-
-    static final int INDEX_MASK = (1 << INDEX_BITS) - 1;
-
     /** Numbers, and the {@linkplain #encodeRange ranges} of {@link #texts}. */
     public final long[] values;
 
@@ -19,9 +11,6 @@ public final class EventOperands {
     public long failedConditionBits;
 
     public EventOperands(int valueCount) {
-        if (valueCount > INDEX_MASK + 1) {
-            throw new IllegalStateException("an event cannot have valueCount=%s".formatted(valueCount));
-        }
         values = new long[valueCount];
     }
 

@@ -17,46 +17,31 @@ public final class ExtremumSection extends Section {
         this.isMaximum = isMaximum;
     }
 
-    /** An event that the last row dominates changes nothing. */
+    static boolean dominates(long value, long other, boolean isMaximum) {
+        return isMaximum ? value >= other : value <= other;
+    }
+
     @Override
-    int addEvent(RecordUpdate update, long address, long time, long[] values, long valueIndexes) {
-        long rowTime = computeRowTime(time);
-        RowView rows = new RowView(this, address);
-        int lastRow = rows.getRowCount() - 1;
-        return lastRow >= 0
-                        && rows.getTime(lastRow) >= rowTime
-                        && dominates(rows.getCell(lastRow, VALUE_CELL), values[(int) valueIndexes])
-                ? rows.computeLength()
-                : update.addStagedEvent(this, address, valueIndexes);
+    SectionLayout describeLayout() {
+        return new SectionLayout(
+                id, isMaximum ? SectionLayout.Kind.MAXIMUM : SectionLayout.Kind.MINIMUM, cellCount, baseBytes, false);
     }
 
     @Override
     boolean tryMergeRow(Rows rows, long rowTime, boolean isSnapshot) {
         long value = operands[2 * VALUE_CELL];
         int row = rows.findUniqueRowAfter(rowTime - 1);
-        if (row < rows.getRowCount() && dominates(rows.getCell(row, VALUE_CELL), value)) {
+        if (row < rows.getRowCount() && dominates(rows.getCell(row, VALUE_CELL), value, isMaximum)) {
             return true;
         }
         int endRow = row < rows.getRowCount() && rows.getTime(row) == rowTime ? row + 1 : row;
-        while (row > 0 && dominates(value, rows.getCell(row - 1, VALUE_CELL))) {
+        while (row > 0 && dominates(value, rows.getCell(row - 1, VALUE_CELL), isMaximum)) {
             row--;
         }
-        cells[RowView.TIME_CELL] = rowTime;
+        cells[RowFormat.TIME_CELL] = rowTime;
         cells[VALUE_CELL] = value;
         rows.replaceRows(row, endRow, cells);
         return true;
-    }
-
-    @Override
-    int loadResults(long address, long asOf, long[] results) {
-        long[] reads = prepareReads(asOf);
-        RowView rows = new RowView(this, address);
-        int row = isDropped() ? rows.getRowCount() : rows.findRowAfter(reads[0]);
-        if (row < rows.getRowCount()) {
-            results[decodeResultIndex(reads[1])] = rows.getCell(row, VALUE_CELL);
-            results[decodeResultIndex(reads[1]) + 1] = 1;
-        }
-        return rows.computeLength();
     }
 
     @Override
@@ -69,9 +54,5 @@ public final class ExtremumSection extends Section {
         long time = snapshot.readVarLong();
         stageNumber(VALUE_CELL, snapshot.readSignedVarLong(), 0);
         return time;
-    }
-
-    private boolean dominates(long value, long other) {
-        return isMaximum ? value >= other : value <= other;
     }
 }

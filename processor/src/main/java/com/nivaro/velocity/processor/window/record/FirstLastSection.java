@@ -32,22 +32,37 @@ public final class FirstLastSection extends Section {
         return kind == ValueKind.TEXT ? TEXT_CELL_COUNT : 1;
     }
 
+    /** Replaces the text that starts at {@code cell}, or returns false without a change if a cell is too narrow. */
+    static boolean tryWriteText(long rowAddress, long widths, int cell, byte[] array, int offset, int length) {
+        boolean fits = length <= TEXT_CELL_COUNT * Long.BYTES;
+        for (int word = 0; word < TEXT_CELL_COUNT; word++) {
+            fits &= RowFormat.fitsCell(widths, cell + word, readTextWord(array, offset, length, word));
+        }
+        for (int word = 0; word < TEXT_CELL_COUNT && fits; word++) {
+            RowFormat.writeCell(rowAddress, widths, cell + word, readTextWord(array, offset, length, word));
+        }
+        return fits;
+    }
+
+    /** Writes the text that starts at {@code cell}. */
+    void writeText(long rowAddress, long widths, int cell, ByteWriter writer) {
+        int start = writer.getSize();
+        for (int word = 0; word < TEXT_CELL_COUNT; word++) {
+            writer.writeLong(RowFormat.readCell(rowAddress, widths, cell + word));
+        }
+        PackedText.skip(textReader.wrap(writer.getArray(), start, TEXT_CELL_COUNT * Long.BYTES));
+        writer.truncate(textReader.getOffset());
+    }
+
     @Override
     int countCells(RecordColumn column) {
         return countCells(column.kind());
     }
 
-    /** An event that is not before the last row replaces it in {@code last}, and changes nothing within its bucket in {@code first}. */
     @Override
-    int addEvent(RecordUpdate update, long address, long time, long[] values, long valueIndexes) {
-        RowView rows = new RowView(this, address);
-        int rowCount = rows.getRowCount();
-        boolean isAdded = rowCount > 0
-                && time >= rows.getTime(rowCount - 1)
-                && (isLast
-                        ? tryOverwriteRow(address, time, values, valueIndexes, update.getTexts())
-                        : window.getBucketStart(time) <= rows.getTime(rowCount - 1));
-        return isAdded ? rows.computeLength() : update.addStagedEvent(this, address, valueIndexes);
+    SectionLayout describeLayout() {
+        return new SectionLayout(
+                id, isLast ? SectionLayout.Kind.LAST : SectionLayout.Kind.FIRST, cellCount, baseBytes, acceptsBackfill);
     }
 
     @Override
@@ -75,7 +90,7 @@ public final class FirstLastSection extends Section {
                 return false;
             }
         }
-        cells[RowView.TIME_CELL] = time;
+        cells[RowFormat.TIME_CELL] = time;
         if (acceptsBackfill) {
             cells[cellCount - 1] = isBackfilled ? 1 : 0;
         }
@@ -84,34 +99,12 @@ public final class FirstLastSection extends Section {
     }
 
     @Override
-    int loadResults(long address, long asOf, long[] results) {
-        long[] reads = prepareReads(asOf);
-        RowView rows = new RowView(this, address);
-        int row = 0;
-        for (int index = 1; index < reads.length; index += 2) {
-            if (index == 1 || reads[index - 1] != reads[index - 3]) {
-                row = rows.findRowAfter(reads[index - 1]);
-            }
-            if (row < rows.getRowCount()) {
-                int cell = (int) reads[index];
-                results[decodeResultIndex(reads[index]) + 1] = 1;
-                if ((textCells & 1 << cell) == 0) {
-                    results[decodeResultIndex(reads[index])] = getNumber(rows, row, cell);
-                } else {
-                    loadTextResult(address, row, columns[index / 2]);
-                }
-            }
-        }
-        return rows.computeLength();
-    }
-
-    @Override
     void writeEntry(Rows rows, int row, RecordColumn column, ByteWriter snapshot) {
         snapshot.writeVarLong(rows.getTime(row) | (isBackfilled(rows, row) ? FirstLastTable.BACKFILLED_TIME_BIT : 0));
         if (column.kind() == ValueKind.TEXT) {
-            writeText(rows, row, column.cell(), snapshot);
+            writeText(rows.getRowAddress(row), rows.getWidths(), column.cell(), snapshot);
         } else {
-            snapshot.writeSignedVarLong(getNumber(rows, row, column.cell()));
+            snapshot.writeSignedVarLong(getNumber(rows, row, column));
         }
     }
 
@@ -133,73 +126,24 @@ public final class FirstLastSection extends Section {
         return acceptsBackfill && rows.getCell(row, cellCount - 1) != 0;
     }
 
-    /** After false, some cells may have the new values. The event is about to replace all of them. */
-    private boolean tryOverwriteRow(long address, long time, long[] values, long valueIndexes, byte[] texts) {
-        RowView rows = new RowView(this, address);
-        for (int cell = 1; valueIndexes != 0; cell++, valueIndexes >>>= EventOperands.INDEX_BITS) {
-            int index = (int) valueIndexes & EventOperands.INDEX_MASK;
-            long value = values[index];
-            boolean fits = (textCells & 1 << cell) != 0
-                    ? tryOverwriteText(address, cell, texts, value)
-                    : index == EventOperands.ZERO_INDEX || rows.trySetCell(0, cell, encodeNumber(cell, value, time));
-            if (!fits) {
-                return false;
-            }
-        }
-        rows.setBaseTime(this, rows.baseTime + time - rows.getTime(0));
-        return !acceptsBackfill || rows.trySetCell(0, cellCount - 1, 0);
-    }
-
-    private boolean tryOverwriteText(long address, int cell, byte[] texts, long range) {
-        RowView rows = new RowView(this, address);
-        boolean fits = tryLoadText(cell, texts, EventOperands.getOffset(range), EventOperands.getLength(range));
-        // A spill reads the row, so it must never have the words of two texts.
-        for (int word = 0; word < TEXT_CELL_COUNT; word++) {
-            fits &= rows.fitsCell(cell + word, cells[cell + word]);
-        }
-        for (int word = 0; word < TEXT_CELL_COUNT && fits; word++) {
-            rows.trySetCell(0, cell + word, cells[cell + word]);
-        }
-        return fits;
-    }
-
-    private void loadTextResult(long address, int row, RecordColumn column) {
-        ByteWriter text = ((FirstLastTable) column.table()).getResultText();
-        text.clear();
-        writeText(new RowView(this, address), row, column.cell(), text);
-    }
-
     private boolean tryLoadStagedCells(RecordColumn column, long time) {
         long low = operands[2 * column.cell()];
-        if (column.kind() == ValueKind.TEXT) {
-            return tryLoadText(column.cell(), textArray, (int) low, (int) operands[2 * column.cell() + 1]);
+        if (column.kind() != ValueKind.TEXT) {
+            cells[column.cell()] = low - (column.kind() == ValueKind.TIME ? time : 0);
+            return true;
         }
-        cells[column.cell()] = encodeNumber(column.cell(), low, time);
-        return true;
-    }
-
-    private long encodeNumber(int cell, long number, long time) {
-        return number - ((timeCells & 1 << cell) == 0 ? 0 : time);
-    }
-
-    private boolean tryLoadText(int cell, byte[] array, int offset, int length) {
+        int length = (int) operands[2 * column.cell() + 1];
         for (int word = 0; word < TEXT_CELL_COUNT; word++) {
-            int start = word * Long.BYTES;
-            cells[cell + word] = Words.readWord(array, offset + start, length - start);
+            cells[column.cell() + word] = readTextWord(textArray, (int) low, length, word);
         }
         return length <= TEXT_CELL_COUNT * Long.BYTES;
     }
 
-    private long getNumber(RowView rows, int row, int cell) {
-        return rows.getCell(row, cell) + ((timeCells & 1 << cell) == 0 ? 0 : rows.getTime(row));
+    private static long getNumber(Rows rows, int row, RecordColumn column) {
+        return rows.getCell(row, column.cell()) + (column.kind() == ValueKind.TIME ? rows.getTime(row) : 0);
     }
 
-    private void writeText(RowView rows, int row, int cell, ByteWriter writer) {
-        int start = writer.getSize();
-        for (int word = 0; word < TEXT_CELL_COUNT; word++) {
-            writer.writeLong(rows.getCell(row, cell + word));
-        }
-        PackedText.skip(textReader.wrap(writer.getArray(), start, TEXT_CELL_COUNT * Long.BYTES));
-        writer.truncate(textReader.getOffset());
+    private static long readTextWord(byte[] array, int offset, int length, int word) {
+        return Words.readWord(array, offset + word * Long.BYTES, length - word * Long.BYTES);
     }
 }

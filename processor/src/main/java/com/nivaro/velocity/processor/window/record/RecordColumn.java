@@ -24,11 +24,11 @@ public record RecordColumn(Section section, AggregateTable table, ValueKind kind
         return section.toRowTime(table.getWindow().getCutoff(table.getClock().getTime(asOf)));
     }
 
-    /** Returns the {@code asOf} from which {@link #computeReadCutoff} is a constant below it, or {@link Long#MAX_VALUE}. */
-    long getLinearReadTime() {
+    /** Returns the length of a sliding window without a resolution, and otherwise 0. */
+    long getExactMillis() {
         return table.getWindow() instanceof TimeWindow.Sliding sliding && sliding.resolutionMillis() == 1
-                ? table.getClock().getCompletionTime()
-                : Long.MAX_VALUE;
+                ? sliding.lengthMillis()
+                : 0;
     }
 
     /** Returns the row time up to which the column's entries may be freed. */

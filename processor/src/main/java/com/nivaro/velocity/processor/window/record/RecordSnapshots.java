@@ -131,8 +131,9 @@ public final class RecordSnapshots {
         int previousId = -1;
         for (int offset = copy.getContentOffset(); offset < copy.getLength(); offset = copiedRows.getEndOffset()) {
             int remainingBytes = copy.getLength() - offset;
-            int id =
-                    remainingBytes < RowView.FIXED_HEADER_BYTES ? -1 : RowView.getSectionId(copy.getAddress() + offset);
+            int id = remainingBytes < RowFormat.FIXED_HEADER_BYTES
+                    ? -1
+                    : RowFormat.getSectionId(copy.getAddress() + offset);
             Section section = id > previousId ? store.findSection(id) : null;
             boolean hasHeader = section != null && section.headerBytes <= remainingBytes;
             if (section != null && hasHeader) {
@@ -164,7 +165,7 @@ public final class RecordSnapshots {
         ByteWriter entries = new ByteWriter();
         for (int offset = copy.getContentOffset(); offset < copy.getLength(); offset = copiedRows.getEndOffset()) {
             Section section =
-                    Objects.requireNonNull(store.findSection(RowView.getSectionId(copy.getAddress() + offset)));
+                    Objects.requireNonNull(store.findSection(RowFormat.getSectionId(copy.getAddress() + offset)));
             copiedRows.openSection(section, offset);
             if (section.columns.length == 0) {
                 continue;

@@ -41,6 +41,7 @@ public final class RecordStore implements KeyRecords {
 
     private Section[] liveSections = {};
     private AggregateTable[] tables = {};
+    private long version;
     private long clockChangeCount;
     private boolean hasDamagedKey;
 
@@ -90,41 +91,6 @@ public final class RecordStore implements KeyRecords {
             }
         }
         record.storeChanges();
-    }
-
-    /** Writes the result of every column at its index, as {@link AggregateTable#loadResult} does. They must be 0 before. */
-    public void loadResults(WindowKey key, long asOf, long[] results) {
-        followClocks();
-        if (!record.tryOpenKey(key)) {
-            return;
-        }
-        long end = record.getAddress() + record.getLength();
-        for (long address = record.getAddress() + record.getContentOffset(); address < end; ) {
-            Section section = sections[RowView.getSectionId(address)];
-            if (!RowView.isSpilled(address)) {
-                address += section.loadResults(address, asOf, results);
-                continue;
-            }
-            for (int index = 0; index < section.columns.length; index++) {
-                section.columns[index].table().loadResult(key, asOf, results, section.getResultIndex(index));
-            }
-            address += section.headerBytes;
-        }
-    }
-
-    /** Like {@link #loadResults}, for at least one column, whose result need not be 0 before. */
-    public void loadResult(RecordColumn column, WindowKey key, long asOf, long[] results) {
-        followClocks();
-        Section section = column.section();
-        int resultIndex = section.getResultIndex(section.findIndex(column));
-        results[resultIndex] = 0;
-        results[resultIndex + 1] = 0;
-        long address = locateSection(section, key);
-        if (address != 0 && RowView.isSpilled(address)) {
-            column.table().loadResult(key, asOf, results, resultIndex);
-        } else if (address != 0) {
-            section.loadResults(address, asOf, results);
-        }
     }
 
     /** Like {@link AggregateTable#openEntries}. The cursor is valid until the next call of this store. */
@@ -238,9 +204,42 @@ public final class RecordStore implements KeyRecords {
         return id < sections.length ? sections[id] : null;
     }
 
+    Section getSection(int id) {
+        return sections[id];
+    }
+
+    /** Returns those that have a column, by rising id. */
+    Section[] getLiveSections() {
+        return liveSections;
+    }
+
+    /** Returns a number that changes with every added or dropped column. */
+    long getVersion() {
+        return version;
+    }
+
+    /** Opens the record of a key, and returns the address of a section in it, or 0. */
+    long locateSection(Section section, WindowKey key) {
+        if (!record.tryOpenKey(key)) {
+            return 0;
+        }
+        long end = record.getAddress() + record.getLength();
+        long address = skipSections(record.getAddress() + record.getContentOffset(), end, section.id);
+        return RowFormat.hasSection(address, end, section.id) ? address : 0;
+    }
+
+    /** Returns the address of the first section from {@code address} on whose id is at least {@code id}, or {@code end}. */
+    long skipSections(long address, long end, int id) {
+        while (address < end && RowFormat.getSectionId(address) < id) {
+            Section skipped = sections[RowFormat.getSectionId(address)];
+            address = RowFormat.skipSection(address, skipped.baseBytes, skipped.cellCount);
+        }
+        return address;
+    }
+
     /** Opens the section that starts at {@code offset} of the open record. */
     Section openSection(int offset) {
-        Section section = sections[RowView.getSectionId(record.getAddress() + offset)];
+        Section section = sections[RowFormat.getSectionId(record.getAddress() + offset)];
         rows.openSection(section, offset);
         return section;
     }
@@ -248,7 +247,7 @@ public final class RecordStore implements KeyRecords {
     /** Opens a section that starts at or after {@code offset}, or that the record lacks, and returns its length. */
     int openSectionForChange(Section section, int offset) {
         int start = skipSectionsBefore(section, offset);
-        if (start < record.getLength() && RowView.getSectionId(record.getAddress() + start) == section.id) {
+        if (start < record.getLength() && RowFormat.getSectionId(record.getAddress() + start) == section.id) {
             rows.openSection(section, start);
         } else {
             rows.openAbsentSection(section, start);
@@ -260,8 +259,8 @@ public final class RecordStore implements KeyRecords {
      * Returns the offset, from {@code offset} on, at which the open record has a section or would have it. It removes the
      * dropped sections before it, so that those never fill a record.
      */
-    int skipSectionsBefore(Section section, int offset) {
-        while (offset < record.getLength() && RowView.getSectionId(record.getAddress() + offset) < section.id) {
+    private int skipSectionsBefore(Section section, int offset) {
+        while (offset < record.getLength() && RowFormat.getSectionId(record.getAddress() + offset) < section.id) {
             Section stored = openSection(offset);
             if (stored.isDropped()) {
                 stored.storedBytes -= rows.getLength();
@@ -307,7 +306,7 @@ public final class RecordStore implements KeyRecords {
     void followClocks() {
         if (clockChangeCount != windowStore.getClockChangeCount()) {
             clockChangeCount = windowStore.getClockChangeCount();
-            Arrays.stream(liveSections).forEach(Section::discardCutoffs);
+            Arrays.stream(liveSections).forEach(Section::discardCutoff);
         }
     }
 
@@ -319,22 +318,8 @@ public final class RecordStore implements KeyRecords {
         return address != 0;
     }
 
-    /** Opens the record of a key, and returns the address of a section in it, or 0. */
-    private long locateSection(Section section, WindowKey key) {
-        if (record.tryOpenKey(key)) {
-            long end = record.getAddress() + record.getLength();
-            for (long address = record.getAddress() + record.getContentOffset(); address < end; ) {
-                int id = RowView.getSectionId(address);
-                if (id >= section.id) {
-                    return id == section.id ? address : 0;
-                }
-                address += new RowView(sections[id], address).computeLength();
-            }
-        }
-        return 0;
-    }
-
     private void followColumns() {
+        version++;
         liveSections =
                 Arrays.stream(sections).filter(section -> !section.isDropped()).toArray(Section[]::new);
         tables = Arrays.stream(liveSections)

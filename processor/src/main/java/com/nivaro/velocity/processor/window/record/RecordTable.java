@@ -55,6 +55,9 @@ final class RecordTable implements AutoCloseable {
     private final ByteReader reader = new ByteReader();
     private final long[] prefetchedAddresses = new long[WindowStore.MAX_PREFETCH_COUNT];
 
+    /** What can be prefetched of every prefix without knowing its length. */
+    private int shortestPrefixBytes = Long.SIZE;
+
     /** The first {@code prefixFieldCount} fields of a key are stored once for all keys that have them. */
     RecordTable(WindowStore hasher, int prefixFieldCount) {
         this.hasher = hasher;
@@ -155,7 +158,11 @@ final class RecordTable implements AutoCloseable {
         }
         prefetcher.drainQueue();
         for (int position = 0; position < hashCount; position++) {
-            int id = index.findKey(hashes[position], null);
+            prefetchedAddresses[position] = index.findKey(hashes[position], null);
+        }
+        // A loop of its own is short enough to overlap the misses in the allocator's array.
+        for (int position = 0; position < hashCount; position++) {
+            int id = (int) prefetchedAddresses[position];
             prefetchedAddresses[position] = id == NO_ID ? 0 : getAddress(id);
             if (id != NO_ID) {
                 prefetcher.queueWord(prefetchedAddresses[position]);
@@ -231,7 +238,7 @@ final class RecordTable implements AutoCloseable {
             prefetcher.queueWord(record + length - Long.BYTES);
         }
         if (prefixFieldCount > 0) {
-            prefetcher.queueRange(getAddress(getInt(record + KEY_OFFSET)), 2 * Long.BYTES);
+            prefetcher.queueRange(getAddress(getInt(record + KEY_OFFSET)), shortestPrefixBytes);
         }
     }
 
@@ -258,7 +265,9 @@ final class RecordTable implements AutoCloseable {
         int id = prefixIndex.findKey(prefix.getHash(), prefix);
         if (id == NO_ID) {
             int contentOffset = KEY_OFFSET + prefix.getLength();
-            id = allocateRecord(computeBlockBytes(contentOffset + Integer.BYTES, contentOffset));
+            int blockBytes = computeBlockBytes(contentOffset + Integer.BYTES, contentOffset);
+            shortestPrefixBytes = Math.min(shortestPrefixBytes, blockBytes);
+            id = allocateRecord(blockBytes);
             long record = getAddress(id);
             setHeader(record, contentOffset + Integer.BYTES, contentOffset, false);
             RawMemory.putBytes(record + KEY_OFFSET, prefix.getArray(), prefix.getOffset(), prefix.getLength());

@@ -2,12 +2,16 @@ package com.nivaro.velocity.processor.window.record;
 
 import com.nivaro.velocity.processor.window.EventTimes;
 import com.nivaro.velocity.processor.window.WindowKey;
+import com.nivaro.velocity.processor.window.record.UpdateCompiler.CellPlan;
+import com.nivaro.velocity.processor.window.record.UpdateCompiler.SectionPlan;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Adds new events to the records of a {@link RecordStore}, for the columns of one version of the schema. */
+/** Adds new events to the records of a {@link RecordStore} for one version of the schema, with the code of {@link UpdateCompiler}. */
 public final class RecordUpdate {
     /**
      * What one column takes of {@link EventOperands}.
@@ -19,48 +23,31 @@ public final class RecordUpdate {
 
     private final RecordStore store;
     private final OpenRecord record;
-
-    /** By rising id. */
-    private final Section[] sections;
-
-    /** By section: the value index of each cell, and its {@linkplain #combineConditions conditions}. */
-    private final long[] valueIndexes;
-
-    private final long[] conditionBits;
-    private final long anyConditionBits;
-
+    private final List<ColumnInput> inputs;
+    private final long conditionBits;
     private final EventTimes[] eventTimes;
     private final long[] timeConditionBits;
+
+    /** Those that had not been dropped at {@link #storeVersion}, by rising id. */
+    private Section[] sections = {};
+
+    private CellPlan[][] cellsBySection = {};
+    /** Null until the first event, because most earlier versions get none. */
+    private UpdateCompiler.@Nullable UpdateCode code;
+
+    private long storeVersion;
 
     // Of the event that is being added.
     private WindowKey key = new WindowKey();
     private EventOperands event = new EventOperands(0);
     private long time;
     private long logTime;
-    private int previousLength;
 
     public RecordUpdate(RecordStore store, List<ColumnInput> inputs) {
         this.store = store;
+        this.inputs = inputs;
         record = store.record;
-        sections = inputs.stream()
-                .map(input -> input.column.section())
-                .distinct()
-                .sorted(Comparator.comparingInt(section -> section.id))
-                .toArray(Section[]::new);
-        valueIndexes = new long[sections.length];
-        conditionBits = new long[sections.length];
-        for (int index = 0; index < sections.length; index++) {
-            Section section = sections[index];
-            List<ColumnInput> sectionInputs = inputs.stream()
-                    .filter(input -> input.column.section().equals(section))
-                    .toList();
-            for (ColumnInput input : sectionInputs) {
-                valueIndexes[index] |=
-                        (long) input.valueIndex << (EventOperands.INDEX_BITS * (input.column.cell() - 1));
-            }
-            conditionBits[index] = combineConditions(sectionInputs);
-        }
-        anyConditionBits = combineConditions(inputs);
+        conditionBits = combineConditions(inputs);
         Map<EventTimes, Long> bitByTimes = new LinkedHashMap<>();
         inputs.forEach(input -> bitByTimes.put(input.column.table().getClock().getEventTimes(), input.conditionBit));
         eventTimes = bitByTimes.keySet().toArray(EventTimes[]::new);
@@ -70,99 +57,144 @@ public final class RecordUpdate {
 
     /** An event of an earlier version can change a cell whose columns have all been dropped. Nothing reads that cell. */
     public void addEvent(WindowKey eventKey, long eventTime, EventOperands operands, long currentLogTime) {
-        key = eventKey;
-        event = operands;
-        time = eventTime;
-        logTime = currentLogTime;
         long failedBits = operands.failedConditionBits;
         for (int index = 0; index < eventTimes.length; index++) {
             if ((failedBits & timeConditionBits[index]) == 0) {
                 eventTimes[index].addTime(eventTime);
             }
         }
-        if (takesEvent(anyConditionBits, failedBits)) {
-            store.followClocks();
-            record.openOrCreateKey(eventKey);
-            addToSections(failedBits, operands.values);
-            record.storeChanges();
+        if (!UpdateCompiler.takesEvent(conditionBits, failedBits)) {
+            return;
         }
+        if (code == null || storeVersion != store.getVersion()) {
+            code = compileSections();
+        }
+        key = eventKey;
+        event = operands;
+        time = eventTime;
+        logTime = currentLogTime;
+        store.followClocks();
+        record.openOrCreateKey(eventKey);
+        code.updateRecord(
+                this, record.getAddress() + record.getContentOffset(), eventTime, operands.values, record, failedBits);
+        record.storeChanges();
     }
 
-    long getLogTime() {
-        return logTime;
+    // The steps that the generated code calls. Each has the index of a section, and most the address at which it is or
+    // would be.
+
+    long computeRowTime(int index) {
+        return sections[index].computeRowTime(time);
     }
 
-    byte[] getTexts() {
-        return event.texts;
+    long getBucketStart(int index) {
+        return sections[index].window.getBucketStart(time);
     }
 
-    int getRecordLength() {
-        return record.getLength();
+    /** Adds the cells from {@code firstCell} on in every case, and returns the address after the section. */
+    long addStagedCells(int index, long address, int firstCell) {
+        Section section = sections[index];
+        for (CellPlan cell : cellsBySection[index]) {
+            if (cell.cell() >= firstCell) {
+                section.stageValue(cell.cell(), cell.kind(), event, cell.valueIndex());
+            }
+        }
+        int previousLength = store.openSectionForChange(section, getOffset(address));
+        section.addStagedValues(store.rows, key, time, logTime, store.buffer);
+        return closeSection(section, previousLength);
     }
 
-    /** Adds {@code addedBytes} undefined bytes to the end of the section at {@code address}, and returns its new address. */
-    long growSection(Section section, long address, int length, int addedBytes) {
+    /**
+     * Repeats the last row of a {@link TotalsSection} with {@code rowTime}, and returns the new address of the section. Returns
+     * 0 without a change unless that row belongs there, and its section needs no other change.
+     */
+    long appendRow(int index, long address, long widths, long rowTime) {
+        Section section = sections[index];
+        int rowBytes = RowFormat.getRowBytes(widths);
+        if (!section.canAppendRow(address, widths, rowTime, record.getLength() + rowBytes, logTime)
+                || !hasValue(index)) {
+            return 0;
+        }
         int offset = getOffset(address);
-        record.resizeRange(offset + length, addedBytes);
-        section.storedBytes += addedBytes;
-        return record.getAddress() + offset;
+        int rowCount = RowFormat.readRowCount(address);
+        int length = section.headerBytes + rowCount * rowBytes;
+        long timeCell = rowTime - RowFormat.readBaseTime(address, section.baseBytes);
+        record.resizeRange(offset + length, rowBytes);
+        section.storedBytes += rowBytes;
+        long nextAddress = record.getAddress() + offset;
+        RowFormat.repeatRow(nextAddress + length, widths);
+        RowFormat.writeCell(nextAddress + length, widths, RowFormat.TIME_CELL, timeCell);
+        RowFormat.writeRowCount(nextAddress, rowCount + 1);
+        return nextAddress;
     }
 
-    /** Opens the section at {@code address} for a change, which {@link #closeRows} ends. */
-    Rows openRows(Section section, long address) {
-        previousLength = store.openSectionForChange(section, getOffset(address));
-        return store.rows;
+    /** Loads a value of a {@link DistinctSection}, and returns its row, or -1. */
+    int findValue(int index, long value, long firstRow, int rowCount, long widths) {
+        return ((DistinctSection) sections[index]).findValue(event.texts, value, firstRow, rowCount, widths);
     }
 
-    /** Returns the length of the section. */
-    int closeRows(Section section) {
-        section.storedBytes += store.rows.getLength() - previousLength;
-        return store.rows.getLength();
+    /** Like {@link #addStagedCells}, for the value of {@link #findValue}, which has no row or an earlier one. */
+    long insertValue(int index, long address, long rowTime, int foundRow) {
+        DistinctSection section = (DistinctSection) sections[index];
+        int previousLength = store.openSectionForChange(section, getOffset(address));
+        return section.tryInsertValue(store.rows, rowTime, foundRow, logTime)
+                ? closeSection(section, previousLength)
+                : addStagedCells(index, address, 1);
     }
 
-    /** Like {@link Section#addEvent} for every case, and for only the cells that have a value index. */
-    int addStagedEvent(Section section, long address, long indexes) {
-        section.stageEvent(event, indexes);
-        section.addStagedValues(openRows(section, address), key, time, logTime, store.buffer);
-        return closeRows(section);
+    boolean tryWriteText(long row, long widths, int cell, long range) {
+        return FirstLastSection.tryWriteText(
+                row, widths, cell, event.texts, EventOperands.getOffset(range), EventOperands.getLength(range));
     }
 
-    private static boolean takesEvent(long bits, long failedBits) {
-        return bits == 0 || (bits & ~failedBits) != 0;
-    }
-
-    /** Returns the conditions of which one must hold for any of {@code inputs} to take an event, or 0 if none must. */
-    private static long combineConditions(List<ColumnInput> inputs) {
-        return inputs.stream().anyMatch(input -> input.conditionBit == 0)
+    /** Returns the conditions of which one must hold for any of {@code columns} to take an event, or 0 if none must. */
+    private static long combineConditions(List<ColumnInput> columns) {
+        return columns.stream().anyMatch(input -> input.conditionBit == 0)
                 ? 0
-                : inputs.stream().mapToLong(ColumnInput::conditionBit).reduce(0, (left, right) -> left | right);
+                : columns.stream().mapToLong(ColumnInput::conditionBit).reduce(0, (left, right) -> left | right);
     }
 
-    private void addToSections(long failedBits, long[] values) {
-        int offset = record.getContentOffset();
-        for (int index = 0; index < sections.length; index++) {
-            Section section = sections[index];
-            if (!takesEvent(conditionBits[index], failedBits) || section.isDropped()) {
-                continue;
-            }
-            long address = record.getAddress() + offset;
-            if (offset < record.getLength() && RowView.getSectionId(address) == section.id) {
-                offset += section.addEvent(this, address, time, values, valueIndexes[index]);
-            } else {
-                offset = addToLaterSection(section, offset, values, valueIndexes[index]);
+    private UpdateCompiler.UpdateCode compileSections() {
+        storeVersion = store.getVersion();
+        sections = Arrays.stream(store.getLiveSections())
+                .filter(section -> !listInputs(section).isEmpty())
+                .toArray(Section[]::new);
+        List<SectionPlan> plans = Arrays.stream(sections).map(this::planSection).toList();
+        cellsBySection = plans.stream()
+                .map(plan -> plan.cells().toArray(CellPlan[]::new))
+                .toArray(CellPlan[][]::new);
+        return UpdateCompiler.compileSections(plans);
+    }
+
+    private SectionPlan planSection(Section section) {
+        List<ColumnInput> sectionInputs = listInputs(section);
+        List<CellPlan> cells = sectionInputs.stream()
+                .map(input -> new CellPlan(input.column.cell(), input.column.kind(), input.valueIndex))
+                .distinct()
+                .sorted(Comparator.comparingInt(CellPlan::cell))
+                .toList();
+        return new SectionPlan(
+                section.describeLayout(), section.getBucketMillis(), combineConditions(sectionInputs), cells);
+    }
+
+    private List<ColumnInput> listInputs(Section section) {
+        return inputs.stream()
+                .filter(input -> input.column.section().equals(section))
+                .toList();
+    }
+
+    private boolean hasValue(int index) {
+        for (CellPlan cell : cellsBySection[index]) {
+            if (event.values[cell.valueIndex()] != 0) {
+                return true;
             }
         }
+        return false;
     }
 
-    /** The section is after others from {@code offset} on, or the record lacks it. Returns the offset of its end. */
-    private int addToLaterSection(Section section, int offset, long[] values, long indexes) {
-        int start = store.skipSectionsBefore(section, offset);
-        long address = record.getAddress() + start;
-        boolean isStored = start < record.getLength() && RowView.getSectionId(address) == section.id;
-        return start
-                + (isStored
-                        ? section.addEvent(this, address, time, values, indexes)
-                        : addStagedEvent(section, address, indexes));
+    private long closeSection(Section section, int previousLength) {
+        section.storedBytes += store.rows.getLength() - previousLength;
+        return record.getAddress() + store.rows.getEndOffset();
     }
 
     private int getOffset(long address) {

@@ -1,39 +1,55 @@
 package com.nivaro.velocity.processor.window.record;
 
+import static com.nivaro.velocity.processor.window.record.RowFormat.TIME_CELL;
+
 import com.nivaro.velocity.processor.memory.RawMemory;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** One section of an {@link OpenRecord}, which may be absent. It can insert and remove rows, and change the width of cells. */
-final class Rows extends RowView {
+/** The rows of one section of an {@link OpenRecord}, which may lack it, in the {@link RowFormat}. */
+final class Rows {
+    /** Rows are removed once this fraction has expired, because that encodes the others again. */
+    private static final int EXPIRED_ROW_DIVISOR = 8;
+
     private final OpenRecord record;
-
-    /** The dimensions of a section's header, which never change. */
-    private int sectionId;
-
+    private @Nullable Section section;
     private int cellCount;
-    private int baseBytes;
-
+    private int headerBytes;
     private int offset;
 
     /** 0 if the record lacks the section. */
     private int length;
 
+    private int rowCount;
+    private int rowBytes;
+    private long baseTime;
+    private long firstRow;
+    private long widths;
     private long[] decodedCells = {};
 
     Rows(OpenRecord record) {
         this.record = record;
     }
 
+    /** Returns the row whose expiry makes {@link #expireRows} remove rows. */
+    static int getExpiryRow(int rowCount) {
+        return rowCount / EXPIRED_ROW_DIVISOR;
+    }
+
     /** Opens the section that starts at {@code sectionOffset} of the record. */
-    void openSection(Section section, int sectionOffset) {
-        selectSection(section, sectionOffset);
-        loadHeader(section, record.getAddress() + sectionOffset);
-        length = computeLength();
+    void openSection(Section stored, int sectionOffset) {
+        selectSection(stored, sectionOffset);
+        long address = record.getAddress() + sectionOffset;
+        firstRow = address + headerBytes;
+        rowCount = RowFormat.readRowCount(address);
+        baseTime = RowFormat.readBaseTime(address, stored.baseBytes);
+        setWidths(RowFormat.readWidths(address, stored.baseBytes, cellCount));
+        length = headerBytes + rowCount * rowBytes;
     }
 
     /** Opens a section that the record lacks, and that would start at {@code sectionOffset}. */
-    void openAbsentSection(Section section, int sectionOffset) {
-        selectSection(section, sectionOffset);
-        headerBytes = section.headerBytes;
+    void openAbsentSection(Section absent, int sectionOffset) {
+        selectSection(absent, sectionOffset);
         length = 0;
         rowCount = 0;
         setWidths(0);
@@ -47,8 +63,20 @@ final class Rows extends RowView {
         return offset + length;
     }
 
+    int getRowCount() {
+        return rowCount;
+    }
+
     boolean isSpilled() {
         return rowCount == 0 && length != 0;
+    }
+
+    boolean hasValidWidths() {
+        return RowFormat.areValid(widths);
+    }
+
+    boolean hasFullCell() {
+        return RowFormat.hasFullCell(widths);
     }
 
     /** Returns the length of the record after one more row, if every cell then needed 8 bytes. */
@@ -56,11 +84,48 @@ final class Rows extends RowView {
         return record.getLength() - length + headerBytes + (rowCount + 1) * cellCount * Long.BYTES;
     }
 
+    long getWidths() {
+        return widths;
+    }
+
+    long getRowAddress(int row) {
+        return firstRow + (long) row * rowBytes;
+    }
+
+    long getTime(int row) {
+        return baseTime + getCell(row, TIME_CELL);
+    }
+
+    /** Requires a section that the record has. */
+    long getLatestTime() {
+        return rowCount == 0 ? baseTime : getTime(rowCount - 1);
+    }
+
+    long getCell(int row, int cell) {
+        return RowFormat.readCell(getRowAddress(row), widths, cell);
+    }
+
+    /** See {@link RowFormat#findRowAfter}. */
+    int findRowAfter(long time) {
+        return RowFormat.findRowAfter(firstRow, rowCount, widths, baseTime, time);
+    }
+
+    /** See {@link RowFormat#findUniqueRowAfter}. */
+    int findUniqueRowAfter(long time) {
+        return RowFormat.findUniqueRowAfter(firstRow, rowCount, widths, baseTime, time);
+    }
+
+    /** See {@link RowFormat#findPair}. */
+    int findPair(long first, long second) {
+        return RowFormat.findPair(firstRow, rowCount, widths, first, second);
+    }
+
     /** {@code cell} is not the time, and the sum fits 64 bits. */
     void addToCell(int row, int cell, long difference) {
-        long value = getCell(row, cell) + difference;
-        while (!trySetCell(row, cell, value)) {
+        if (!RowFormat.tryAddToCell(getRowAddress(row), widths, cell, difference)) {
+            long value = getCell(row, cell) + difference;
             widenCells(includeValue(widths, cell, value));
+            RowFormat.writeCell(getRowAddress(row), widths, cell, value);
         }
     }
 
@@ -75,7 +140,7 @@ final class Rows extends RowView {
             if (addedCount != 0) {
                 resizeRange(offset + headerBytes + toRow * rowBytes, addedCount * rowBytes);
                 rowCount += addedCount;
-                writeFixedHeader();
+                RowFormat.writeRowCount(firstRow - headerBytes, rowCount);
             }
         }
         writeRow(fromRow, cells, 0);
@@ -95,7 +160,7 @@ final class Rows extends RowView {
      * @param isCumulative whether a cell includes those of the earlier rows
      */
     void expireRows(long cutoffTime, boolean isCumulative) {
-        if (length != 0 && isExpiryDue(cutoffTime)) {
+        if (length != 0 && (rowCount == 0 ? baseTime : getTime(getExpiryRow(rowCount))) <= cutoffTime) {
             removeRowsThrough(cutoffTime, isCumulative);
         }
     }
@@ -114,7 +179,8 @@ final class Rows extends RowView {
     }
 
     private static long includeValue(long cellWidths, int cell, long value) {
-        return cellWidths + ((long) Math.max(0, computeWidth(value) - getByte(cellWidths, cell)) << (Byte.SIZE * cell));
+        int addedBytes = Math.max(0, RowFormat.computeWidth(value) - RowFormat.getWidth(cellWidths, cell));
+        return cellWidths + ((long) addedBytes << (Byte.SIZE * cell));
     }
 
     private void removeRowsThrough(long cutoffTime, boolean isCumulative) {
@@ -137,11 +203,16 @@ final class Rows extends RowView {
         encodeRows(keptCount, keptWidths);
     }
 
-    private void selectSection(Section section, int sectionOffset) {
-        sectionId = section.id;
-        cellCount = section.cellCount;
-        baseBytes = section.baseBytes;
+    private void selectSection(Section selected, int sectionOffset) {
+        section = selected;
+        cellCount = selected.cellCount;
+        headerBytes = selected.headerBytes;
         offset = sectionOffset;
+    }
+
+    private void setWidths(long cellWidths) {
+        widths = cellWidths;
+        rowBytes = RowFormat.getRowBytes(cellWidths);
     }
 
     private long includeRow(long cellWidths, long[] cells) {
@@ -153,9 +224,10 @@ final class Rows extends RowView {
     }
 
     private void writeRow(int row, long[] cells, int firstIndex) {
-        writeValue(getCellEnd(row, TIME_CELL), getByte(widths, TIME_CELL), cells[firstIndex] - baseTime);
+        long address = getRowAddress(row);
+        RowFormat.writeCell(address, widths, TIME_CELL, cells[firstIndex] - baseTime);
         for (int cell = 1; cell < cellCount; cell++) {
-            writeValue(getCellEnd(row, cell), getByte(widths, cell), cells[firstIndex + cell]);
+            RowFormat.writeCell(address, widths, cell, cells[firstIndex + cell]);
         }
     }
 
@@ -189,16 +261,8 @@ final class Rows extends RowView {
     private void resizeSection(int count, long cellWidths) {
         rowCount = count;
         setWidths(cellWidths);
-        resizeRange(offset + length, computeLength() - length);
-        writeFixedHeader();
-        writeValue(firstRow - headerBytes + FIXED_HEADER_BYTES + baseBytes, baseBytes, baseTime);
-        long bits = (cellWidths | cellWidths >>> 4) & 0x00FF_00FF_00FF_00FFL;
-        bits = (bits | bits >>> 8) & 0x0000_FFFF_0000_FFFFL;
-        writeValue(firstRow, headerBytes - FIXED_HEADER_BYTES - baseBytes, bits | bits >>> 16);
-    }
-
-    private void writeFixedHeader() {
-        RawMemory.putInt(firstRow - headerBytes, rowCount << Character.SIZE | sectionId);
+        resizeRange(offset + length, headerBytes + count * rowBytes - length);
+        RowFormat.writeHeader(firstRow - headerBytes, Objects.requireNonNull(section), count, baseTime, cellWidths);
     }
 
     private void resizeRange(int endOffset, int difference) {

@@ -15,24 +15,20 @@ import java.util.stream.Stream;
  * Columns whose entries share the {@link Rows} of one part of each record. For each column, the rows after its cutoff
  * have exactly the entries that its {@link AggregateTable} would have, and are written and restored in that table's format.
  *
- * <p>Apply and reads use only the primitive fields of a section, because every further object is a cache miss per log entry.
+ * <p>A section handles every change. {@link UpdateCompiler} generates shorter paths for the frequent ones, and {@link ReadCompiler} all reads.
  */
 public abstract sealed class Section permits TotalsSection, ExtremumSection, DistinctSection, FirstLastSection {
     /** The cells of a row besides its time. */
-    public static final int MAX_VALUE_CELL_COUNT = RowView.MAX_CELL_COUNT - 1;
+    public static final int MAX_VALUE_CELL_COUNT = RowFormat.MAX_CELL_COUNT - 1;
 
     /** The rest of a record is reserved for the marks of spilled sections. */
-    static final int MAX_UNSPILLED_RECORD_BYTES = 48 << 10;
+    private static final int MAX_UNSPILLED_RECORD_BYTES = 48 << 10;
 
     final int id;
     final int cellCount;
     final int baseBytes;
     final int headerBytes;
 
-    /** The shifts that extract the base time and the widths from the words that end with them. */
-    final int baseShift;
-
-    final int widthShift;
     final TimeWindow window;
 
     /** The row that is being added. */
@@ -50,27 +46,14 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
     /** Those that have not been dropped. */
     RecordColumn[] columns = {};
 
-    /** One bit per cell at which a column of that {@link RecordColumn.ValueKind} starts. */
-    int textCells;
-
-    int timeCells;
-
     /** The size of this section in all records. */
     long storedBytes;
 
     private final long unitMillis;
     private final int maxRowCount;
-    private boolean isDropped;
-
-    /** Two longs per column: its cutoff, and {@code | index of its two longs in an array of results: 32 | cell: 32 |}. */
-    private long[] reads = {};
-
-    /** The earliest {@code asOf} from which the cutoffs advance by 1 per millisecond, if they all do. */
-    private long linearReadTime = Long.MAX_VALUE;
 
     // Computed values, each with the range of times for which it is valid.
-    private long readStart;
-    private long readEnd;
+
     private long bucketRowTime;
     private long bucketStart;
     private long bucketEnd;
@@ -80,7 +63,7 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
 
     /** The time of a row is in multiples of {@code unitMillis}. A section is spilled at {@code maxRowCount} rows. */
     Section(int id, TimeWindow window, long unitMillis, int valueCellCount, int maxRowCount) {
-        if (id > RowView.MAX_SECTION_ID || valueCellCount > MAX_VALUE_CELL_COUNT) {
+        if (id > RowFormat.MAX_SECTION_ID || valueCellCount > MAX_VALUE_CELL_COUNT) {
             throw new IllegalStateException(
                     "a window record cannot have section id=%s with valueCellCount=%s".formatted(id, valueCellCount));
         }
@@ -91,10 +74,8 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
         cellCount = valueCellCount + 1;
         cells = new long[cellCount];
         operands = new long[2 * cellCount];
-        baseBytes = RowView.computeBaseBytes(unitMillis);
-        headerBytes = RowView.computeHeaderBytes(baseBytes, cellCount);
-        baseShift = Long.SIZE - Byte.SIZE * baseBytes;
-        widthShift = Long.SIZE - Byte.SIZE * (headerBytes - RowView.FIXED_HEADER_BYTES - baseBytes);
+        baseBytes = RowFormat.computeBaseBytes(unitMillis);
+        headerBytes = RowFormat.computeHeaderBytes(baseBytes, cellCount);
     }
 
     /** Returns a divisor of the start of every bucket. */
@@ -111,11 +92,6 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
         RecordColumn column = new RecordColumn(this, table, kind, valueCell + 1);
         setColumns(Stream.concat(Arrays.stream(columns), Stream.of(column)));
         return column;
-    }
-
-    /** Must be called for each column after the last has been added or dropped. */
-    public final void setResultIndex(RecordColumn column, int resultIndex) {
-        reads[2 * findIndex(column) + 1] = (long) resultIndex << Integer.SIZE | column.cell();
     }
 
     /** Stages an operand of {@link AggregateTable#addNumber} for the columns of a cell. The caller records its time in their clocks. */
@@ -136,59 +112,51 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
         isBackfilled = true;
     }
 
-    final int findIndex(RecordColumn column) {
-        int index = 0;
-        while (!columns[index].table().equals(column.table())) {
-            index++;
-        }
-        return index;
-    }
-
     final void dropColumn(RecordColumn dropped) {
         setColumns(Arrays.stream(columns).filter(column -> !column.equals(dropped)));
     }
 
     /** Must follow a change of a column's clock or lateness. */
-    final void discardCutoffs() {
-        readEnd = readStart;
+    final void discardCutoff() {
         retentionEnd = retentionStart;
-        linearReadTime = Long.MAX_VALUE;
     }
 
     /** Returns whether all columns have been dropped. */
     final boolean isDropped() {
-        return isDropped;
+        return columns.length == 0;
     }
 
-    final int getResultIndex(int columnIndex) {
-        return decodeResultIndex(reads[2 * columnIndex + 1]);
-    }
-
-    /** {@code target} is the second long of a column in {@link #prepareReads}. */
-    static int decodeResultIndex(long target) {
-        return (int) (target >>> Integer.SIZE);
-    }
-
-    /** Stages the operands of a new event. See {@link EventOperands#INDEX_BITS} for {@code valueIndexes}. */
-    final void stageEvent(EventOperands event, long valueIndexes) {
-        for (int cell = 1; valueIndexes != 0; cell++, valueIndexes >>>= EventOperands.INDEX_BITS) {
-            int index = (int) valueIndexes & EventOperands.INDEX_MASK;
-            long value = event.values[index];
-            if ((textCells & 1 << cell) != 0) {
-                stageText(cell, event.texts, EventOperands.getOffset(value), EventOperands.getLength(value));
-            } else if (index != EventOperands.ZERO_INDEX) {
-                stageNumber(cell, value, value >> 63);
-            }
+    /** Stages one of the values of a new event. */
+    public final void stageValue(int cell, RecordColumn.ValueKind kind, EventOperands event, int valueIndex) {
+        long value = event.values[valueIndex];
+        if (kind == RecordColumn.ValueKind.TEXT) {
+            stageText(cell, event.texts, EventOperands.getOffset(value), EventOperands.getLength(value));
+        } else {
+            stageNumber(cell, value, value >> 63);
         }
     }
 
-    /**
-     * Adds the event of {@code update} to this section at {@code address}, and returns the section's new length. It handles the
-     * frequent cases in a {@link RowView}, and passes the others to {@link RecordUpdate#addStagedEvent}.
-     *
-     * @param valueIndexes see {@link EventOperands#INDEX_BITS}
-     */
-    abstract int addEvent(RecordUpdate update, long address, long time, long[] values, long valueIndexes);
+    /** Returns the length of each bucket, {@link Long#MAX_VALUE} for a lifetime, or 0 if it varies. */
+    final long getBucketMillis() {
+        return switch (window) {
+            case TimeWindow.Sliding sliding -> sliding.resolutionMillis();
+            case CalendarWindow _ -> 0;
+            case TimeWindow.Lifetime _ -> Long.MAX_VALUE;
+        };
+    }
+
+    /** Returns whether the rows at {@code address} can end with {@code rowTime} as they are, in a record of {@code recordLength}. */
+    final boolean canAppendRow(long address, long widths, long rowTime, int recordLength, long logTime) {
+        int rowCount = RowFormat.readRowCount(address);
+        long baseTime = RowFormat.readBaseTime(address, baseBytes);
+        long lastRow = RowFormat.getRowAddress(address, headerBytes, widths, rowCount - 1);
+        long expiryRow = RowFormat.getRowAddress(address, headerBytes, widths, Rows.getExpiryRow(rowCount));
+        return rowTime > baseTime + RowFormat.readCell(lastRow, widths, RowFormat.TIME_CELL)
+                && baseTime + RowFormat.readCell(expiryRow, widths, RowFormat.TIME_CELL) > getRetentionCutoff(logTime)
+                && RowFormat.fitsCell(widths, RowFormat.TIME_CELL, rowTime - baseTime)
+                && rowCount < maxRowCount
+                && recordLength <= MAX_UNSPILLED_RECORD_BYTES;
+    }
 
     /** A cutoff that is up to a second old only delays the freeing of entries. */
     final long getRetentionCutoff(long logTime) {
@@ -279,14 +247,6 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
         }
     }
 
-    /** Returns {@link #reads}, with the latest row time that the window of each column excludes at {@code asOf}. */
-    final long[] prepareReads(long asOf) {
-        if (asOf < readStart || asOf >= readEnd) {
-            computeReadCutoffs(asOf);
-        }
-        return reads;
-    }
-
     /** Returns the time of the row that takes an event. */
     final long computeRowTime(long eventTime) {
         if (unitMillis == 1) {
@@ -320,11 +280,7 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
      */
     abstract boolean tryMergeRow(Rows rows, long rowTime, boolean isSnapshot);
 
-    /**
-     * Writes the result of each column at its index, as {@link AggregateTable#loadResult} does, unless it is 0. The section at
-     * {@code address} has a row. Returns its length.
-     */
-    abstract int loadResults(long address, long asOf, long[] results);
+    abstract SectionLayout describeLayout();
 
     abstract void writeEntry(Rows rows, int row, RecordColumn column, ByteWriter snapshot);
 
@@ -333,41 +289,13 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
 
     private void setColumns(Stream<RecordColumn> liveColumns) {
         columns = liveColumns.toArray(RecordColumn[]::new);
-        isDropped = columns.length == 0;
-        reads = new long[2 * columns.length];
-        textCells = 0;
-        timeCells = 0;
-        for (RecordColumn column : columns) {
-            textCells |= column.kind() == RecordColumn.ValueKind.TEXT ? 1 << column.cell() : 0;
-            timeCells |= column.kind() == RecordColumn.ValueKind.TIME ? 1 << column.cell() : 0;
-        }
-        discardCutoffs();
+        discardCutoff();
     }
 
     private void selectBucket(long eventTime) {
         bucketStart = window.getBucketStart(eventTime);
         bucketEnd = window instanceof TimeWindow.Sliding ? bucketStart + unitMillis : window.getExpiryTime(eventTime);
         bucketRowTime = toRowTime(bucketStart);
-    }
-
-    /** Exact windows get here once per entry, and then leave the columns alone, which are seldom in the cache. */
-    private void computeReadCutoffs(long asOf) {
-        if (asOf >= linearReadTime && readStart >= linearReadTime) {
-            for (int index = 0; index < reads.length; index += 2) {
-                reads[index] += asOf - readStart;
-            }
-            readStart = asOf;
-            readEnd = asOf + 1;
-            return;
-        }
-        readStart = asOf;
-        readEnd = Long.MAX_VALUE;
-        linearReadTime = 0;
-        for (int index = 0; index < columns.length; index++) {
-            reads[2 * index] = columns[index].computeReadCutoff(asOf);
-            readEnd = Math.min(readEnd, columns[index].computeNextReadTime(asOf));
-            linearReadTime = Math.max(linearReadTime, columns[index].getLinearReadTime());
-        }
     }
 
     private void computeRetentionCutoff(long logTime) {

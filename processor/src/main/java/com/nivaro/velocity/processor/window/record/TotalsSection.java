@@ -29,15 +29,8 @@ public final class TotalsSection extends Section {
     }
 
     @Override
-    int addEvent(RecordUpdate update, long address, long time, long[] values, long valueIndexes) {
-        long rowTime = computeRowTime(time);
-        RowView rows = new RowView(this, address);
-        int lastRow = rows.getRowCount() - 1;
-        if (lastRow < 0 || rows.getTime(lastRow) != rowTime) {
-            return appendEvent(update, address, rowTime, values, valueIndexes);
-        }
-        long remaining = rows.addToFittingCells(lastRow, values, valueIndexes);
-        return remaining == 0 ? rows.computeLength() : update.addStagedEvent(this, address, remaining);
+    SectionLayout describeLayout() {
+        return new SectionLayout(id, SectionLayout.Kind.TOTALS, cellCount, baseBytes, false);
     }
 
     @Override
@@ -58,7 +51,7 @@ public final class TotalsSection extends Section {
             return changedCells == 0;
         }
         if (!hasRow) {
-            cells[RowView.TIME_CELL] = rowTime;
+            cells[RowFormat.TIME_CELL] = rowTime;
             for (int cell = 1; cell < cellCount; cell++) {
                 cells[cell] = (nextRow == 0 ? 0 : rows.getCell(nextRow - 1, cell))
                         + (differences[cell] & -(changedCells >> cell & 1));
@@ -72,27 +65,6 @@ public final class TotalsSection extends Section {
             }
         }
         return true;
-    }
-
-    /** Columns of one window are adjacent, and share the search for its first row. */
-    @Override
-    int loadResults(long address, long asOf, long[] results) {
-        long[] reads = prepareReads(asOf);
-        RowView rows = new RowView(this, address);
-        int lastRow = rows.getRowCount() - 1;
-        long cutoff = Long.MIN_VALUE;
-        int excludedRow = -1;
-        for (int index = 1; index < reads.length; index += 2) {
-            if (reads[index - 1] != cutoff) {
-                cutoff = reads[index - 1];
-                excludedRow = rows.findUniqueRowAfter(cutoff) - 1;
-            }
-            long target = reads[index];
-            long sum = rows.subtractCells(lastRow, excludedRow, (int) target);
-            results[decodeResultIndex(target) + 1] = sum >> 63;
-            results[decodeResultIndex(target)] = sum;
-        }
-        return rows.computeLength();
     }
 
     @Override
@@ -113,36 +85,7 @@ public final class TotalsSection extends Section {
         return time;
     }
 
-    /** Like {@link #addEvent}, for an event that is not in the bucket of the last row. */
-    private int appendEvent(RecordUpdate update, long address, long rowTime, long[] values, long valueIndexes) {
-        long cutoff = getRetentionCutoff(update.getLogTime());
-        RowView rows = new RowView(this, address);
-        if (rowTime <= cutoff || areAllZero(values, valueIndexes)) {
-            return rows.computeLength();
-        }
-        int rowCount = rows.getRowCount();
-        if (rowCount == 0
-                || rowCount >= MAX_ROW_COUNT
-                || rowTime < rows.getTime(rowCount - 1)
-                || rows.isExpiryDue(cutoff)
-                || !rows.fitsTime(rowTime)
-                || update.getRecordLength() + rows.rowBytes > MAX_UNSPILLED_RECORD_BYTES) {
-            return update.addStagedEvent(this, address, valueIndexes);
-        }
-        long nextAddress = update.growSection(this, address, rows.computeLength(), rows.rowBytes);
-        rows.repeatLastRow(nextAddress, rowTime);
-        long remaining = rows.addToFittingCells(rowCount, values, valueIndexes);
-        return remaining == 0 ? rows.computeLength() : update.addStagedEvent(this, nextAddress, remaining);
-    }
-
-    private static boolean areAllZero(long[] values, long valueIndexes) {
-        while (valueIndexes != 0 && values[(int) valueIndexes & EventOperands.INDEX_MASK] == 0) {
-            valueIndexes >>>= EventOperands.INDEX_BITS;
-        }
-        return valueIndexes == 0;
-    }
-
     private static long sumRows(Rows rows, int firstRow, int lastRow, int cell) {
-        return rows.subtractCells(lastRow, firstRow - 1, cell);
+        return rows.getCell(lastRow, cell) - (firstRow == 0 ? 0 : rows.getCell(firstRow - 1, cell));
     }
 }
