@@ -37,5 +37,27 @@ Three nodes of 7 CPUs and 4 shards shared one disk, with 12 partitions, 2 ms bet
 That penalty was wrong at both ends. The rebuild fell to about its minimum although requests had not slowed, probably because their usual 13 ms already counted; the rates were not recorded. The backfill accepted a spike of 20 ms in most seconds.
 The penalty now starts at 14 ms and is three times as steep. That has been checked only in the models of `AdaptiveRatesTest`.
 
-The two seconds in which the schema changed had a p99.9 of 151 and 70 ms, before the backfill had a rate. Their cause is not known.
+The two seconds in which the schema changed had a p99.9 of 151 and 70 ms, before the backfill had a rate. The cause was [the JIT](warm-up.md#what-the-first-versions-missed).
 The log was limited to 512 MiB for a later step, so every partition needed a second, short copy, and the whole rebuild took 74 s.
+
+## Delays that a copy does not cause
+
+The tests had run one node for 5 minutes. A model of a copy of 60 s, whose rate is the lower of two nodes' rates and whose receiver has just started, showed why a rebuild stayed near 179 MiB/s:
+
+- A probe samples 6 intervals in 8 s, so it mostly misses a delay that comes every few seconds, and the baseline is 0. Each such delay halved the rate, which then needed 4 s to recover.
+- The end that did not limit the copy could only fall, until it did.
+- On a noisy host, falls of up to two thirds outweighed rises of up to a half.
+
+| The slowest request of an interval | Before: MiB/s; intervals over 20 ms | After |
+|---|---|---|
+| Log-normal around 9 ms, whatever the rate | 207; 0.4% | 519; 0.4% |
+| 25 ms once in 3 s, whatever the rate | 131; 3.5% | 454; 3.5% |
+| Log-normal around 20 ms, as on separate machines with steal | 119; 50% | 412; 50% |
+| Rises from 400 MiB/s on | 331; 0.1% | 408; 0.2% |
+| Rises from 150 MiB/s on | 125; 0.3% | 156; 0.6% |
+| 30 ms more, with a probability that rises from 200 MiB/s on | 123; 0.6% | 164; 4.0% |
+
+Now an isolated delay costs a rate at or below its initial value a seventh, the steps shrink with the baseline, and a rate that limits nothing recovers. The initial rates rose to 384 MiB/s and 50,000 events/s.
+The last row is the price: where the work itself causes isolated delays below the initial rate, one comes every 2.5 s. Without the rule for isolated delays and the higher initial rate, the second row reached 183 MiB/s.
+
+**These are models.** The one run on a 32-CPU machine had about 17% steal and no usable latency. It did show the former rates swing between 64 and 1,024 MiB/s from one second to the next.

@@ -20,7 +20,7 @@ class BackfillPacerTest {
 
     @Test
     void savesNoRateWhileIdle() {
-        assertThat(runSteps(1000, 1001)).isLessThan(100);
+        assertThat(runSteps(1000, 1001)).isLessThan((long) (0.003 * BackgroundWork.BACKFILL.initialRate));
     }
 
     private long runSteps(long startMillis, long endMillis) {

@@ -78,7 +78,7 @@ public final class CheckpointStorage implements AutoCloseable {
                 history,
                 options,
                 writePacer,
-                adaptiveRates.createPacer(transferRate / 16, transferRate / 4, transferRate),
+                adaptiveRates.createPacer(transferRate / 16, transferRate / 8 * 3, transferRate),
                 fileDeleter,
                 random);
     }

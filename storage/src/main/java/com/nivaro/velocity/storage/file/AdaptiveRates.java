@@ -31,6 +31,12 @@ public final class AdaptiveRates {
 
     private static final double MAX_RISE = Math.log(1.5);
 
+    /** At or below its initial value, a rate falls by at most this plus the previous interval's penalty, so one delay costs it 14%. */
+    private static final double MAX_ISOLATED_FALL = 0.15;
+
+    /** A penalty counts 1 + this × the baseline times less, because on a node with frequent delays each one says little. */
+    private static final double NOISE_DAMPING = 8;
+
     /** The growth of a rate per interval. It rises to the maximum in 10 s without a reduction. */
     private static final double MIN_GROWTH = 0.01;
 
@@ -73,15 +79,20 @@ public final class AdaptiveRates {
         private final AtomicBoolean hasLimited = new AtomicBoolean();
         private volatile double value;
         private double growth = MAX_GROWTH;
+        private double previousPenalty;
+
+        /** The highest value at which work has waited, or the initial one. A rate that limits nothing recovers only that far. */
+        private double ceiling;
 
         private Rate(double minimum, double initial, double maximum) {
             this.minimum = minimum;
             this.initial = initial;
             this.maximum = maximum;
             value = initial;
+            ceiling = initial;
         }
 
-        /** Returns the rate for a step of the work. It grows only while it {@code isLimiting}, so that work waits for it. */
+        /** Returns the rate for a step of the work. It exceeds its earlier values only while it {@code isLimiting}, so that work waits for it. */
         public double acquireRate(boolean isLimiting) {
             isUsed.set(true);
             if (isLimiting) {
@@ -100,14 +111,23 @@ public final class AdaptiveRates {
             if (!isUsed.getAndSet(false)) {
                 // The next work meets another load.
                 value *= Math.pow(initial / value, MIN_GROWTH);
+                ceiling = Math.max(initial, value);
+                previousPenalty = 0;
                 return false;
             }
             if (!isProbing) {
                 growth = excessPenalty > 0 ? MIN_GROWTH : Math.min(MAX_GROWTH, growth + GROWTH_STEP);
-                double change = wasLimiting ? growth - excessPenalty : Math.min(0, -excessPenalty);
-                value = Math.clamp(value * Math.exp(Math.clamp(change, -MAX_FALL, MAX_RISE)), minimum, maximum);
+                double lastingPenalty = Math.min(excessPenalty, previousPenalty + MAX_ISOLATED_FALL);
+                previousPenalty = Math.max(0, excessPenalty);
+                double next = Math.max(computeValue(excessPenalty), Math.min(initial, computeValue(lastingPenalty)));
+                ceiling = wasLimiting ? Math.max(ceiling, next) : ceiling;
+                value = Math.min(next, ceiling);
             }
             return true;
+        }
+
+        private double computeValue(double penalty) {
+            return Math.clamp(value * Math.exp(Math.clamp(growth - penalty, -MAX_FALL, MAX_RISE)), minimum, maximum);
         }
     }
 
@@ -137,9 +157,10 @@ public final class AdaptiveRates {
                 slowestRequestNanos.getThenReset() / SLOW_REQUEST_NANOS,
                 slowestLogWriteNanos.getThenReset() / SLOW_LOG_WRITE_NANOS);
         double penalty = Math.clamp(PENALTY_EXPONENT * Math.log(slowness), 0, MAX_PENALTY);
+        double excessPenalty = (penalty - BASELINE_TOLERANCE * baselinePenalty) / (1 + NOISE_DAMPING * baselinePenalty);
         boolean hasWork = false;
         for (Rate rate : rates) {
-            hasWork |= rate.adaptValue(penalty - BASELINE_TOLERANCE * baselinePenalty);
+            hasWork |= rate.adaptValue(excessPenalty);
         }
         long periodMillis = Math.floorMod(wallMillis, PROBE_PERIOD_MILLIS);
         if (isProbing ? periodMillis > PROBE_DRAIN_MILLIS : !hasWork) {

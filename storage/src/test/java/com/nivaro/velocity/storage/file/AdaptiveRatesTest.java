@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.DoubleUnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AdaptiveRatesTest {
     private static final double MINIMUM = 10;
@@ -63,6 +65,29 @@ class AdaptiveRatesTest {
         }
 
         assertThat(lateCount).isLessThan(100);
+    }
+
+    /** The slowest request of an interval is log-normal. A copy has the lower of two rates, and only that one limits it. */
+    @ParameterizedTest
+    @CsvSource({"9, 0.3", "12, 0.5", "20, 0.8"})
+    void keepsACopyFastWhileBothEndsHaveUnrelatedDelays(double medianMillis, double deviation) {
+        List<AdaptiveRates> nodes = List.of(rates, new AdaptiveRates());
+        List<AdaptiveRates.Rate> ends =
+                nodes.stream().map(node -> node.createRate(64, 384, 1024)).toList();
+        double rateSum = 0;
+        int intervalCount = 6000;
+        for (int index = 0; index < intervalCount; index++) {
+            double copyRate =
+                    Math.min(ends.get(0).acquireRate(false), ends.get(1).acquireRate(false));
+            ends.forEach(end -> end.acquireRate(end.acquireRate(false) <= copyRate));
+            rateSum += copyRate;
+            for (AdaptiveRates node : nodes) {
+                node.recordRequest((long) (1e6 * medianMillis * Math.exp(random.nextGaussian(0, deviation))));
+                node.endInterval(100L * index);
+            }
+        }
+
+        assertThat(rateSum / intervalCount).isGreaterThan(350);
     }
 
     @Test
