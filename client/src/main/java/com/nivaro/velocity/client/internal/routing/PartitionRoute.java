@@ -190,8 +190,9 @@ public final class PartitionRoute {
         int bestIndex = Request.NONE;
         int bestRank = Integer.MAX_VALUE;
         for (int index = 0; index < REPLICA_COUNT; index++) {
-            int rank = (connections[index].isSuspected() ? 6 : 0)
-                    + (isLagging(readClass, index) || connections[index].isStalled(nowNanos) ? 3 : 0)
+            int rank = (connections[index].isSuspected() ? 12 : 0)
+                    + (isLagging(readClass, index) ? 6 : 0)
+                    + (connections[index].isStalled(nowNanos) ? 3 : 0)
                     + (index == localIndex ? 0 : index == ownerIndex ? 1 : 2);
             if (rank < bestRank && (excludedMask & 1 << index) == 0 && connections[index].isWritable()) {
                 bestIndex = index;
