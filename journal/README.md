@@ -30,6 +30,7 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 | | Detecting clocks that are wrong together | [Callers' clocks](design/caller-clocks.md) |
 | | When a node halts | [Halts](design/halts.md) |
 | Loss and restore | Backups and the scrub | [Backup](design/backup.md) |
+| | Buckets and the continuous archive | [Archive](design/archive.md) |
 | | Copying what a replica has missed | [Catch-up](design/catch-up.md) |
 | | Snapshots that bound the replay | [The cost of a start](design/start.md) |
 | | The rates of copies, the scrub and backfills | [Adaptive rates](design/adaptive-rates.md) |

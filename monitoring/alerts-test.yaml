@@ -38,6 +38,8 @@ tests:
       - {series: 'velocity_layout_version{instance="n1"}', values: 0+1x40 40+0x70}
       - {series: 'velocity_backup_age_seconds{instance="n1"}', values: 90000x40 95000x70}
       - {series: 'velocity_backup_max_age_seconds{instance="n1"}', values: 93600x40 93600x70}
+      - {series: 'velocity_archive_lag_seconds{instance="n1"}', values: 1x40 11x70}
+      - {series: 'velocity_archive_max_lag_seconds{instance="n1"}', values: 10x40 10x70}
       - {series: 'velocity_certificate_remaining_seconds{instance="n1"}', values: 2600000x40 2500000x70}
       - {series: 'velocity_schema_defects{instance="n1"}', values: 0x40 1x70}
       - {series: 'velocity_credentials_digest{instance="n1"}', values: 7x40 8x70}
@@ -73,6 +75,7 @@ tests:
           - {labels: '{alertname="VelocityMoveStalled"}', value: 1}
           - {labels: '{alertname="VelocityMoveBlocked"}', value: 1}
           - {labels: '{alertname="VelocityBackupOverdue"}', value: 1}
+          - {labels: '{alertname="VelocityArchiveBehind"}', value: 1}
           - {labels: '{alertname="VelocityCertificateExpiring"}', value: 1}
           - {labels: '{alertname="VelocityPeerRefused"}', value: 1}
           - {labels: '{alertname="VelocityCredentialsDiffer"}', value: 1}

@@ -137,6 +137,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The last backup that {{ $labels.instance }} knows of is older than its --max-age."
+      - alert: VelocityArchiveBehind
+        expr: velocity_archive_lag_seconds > (velocity_archive_max_lag_seconds > 0)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The newest cut of the archive that {{ $labels.instance }} knows of is older than --max-lag."
       - alert: VelocityCertificateExpiring
         expr: velocity_certificate_remaining_seconds < 30 * 24 * 3600
         labels: {severity: warning}

@@ -1,5 +1,8 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.protocol.frame.LogRequest;
+import com.nivaro.velocity.protocol.frame.LogPage;
+import com.nivaro.velocity.protocol.frame.ArchiveReport;
 import com.nivaro.velocity.client.admin.BackupCalls;
 import com.nivaro.velocity.client.admin.MetadataCalls;
 import com.nivaro.velocity.client.admin.OperatorCalls;
@@ -315,6 +318,16 @@ public final class VelocityClient implements AutoCloseable {
             BackupTicket ticket, BackupStep step, List<Integer> nodeIdByPartition, Duration timeout) {
         return calls.startCall(
                 "run_backup_step", timeout, call -> BackupCalls.runStep(call, ticket, step, nodeIdByPartition));
+    }
+
+    /** Reads a page of the log of the replica on {@code nodeId}, for {@code velocity backup --follow}. */
+    public CompletableFuture<LogPage> readLogAsync(int partition, int nodeId, LogRequest request, Duration timeout) {
+        return calls.startCall("read_log", timeout, call -> BackupCalls.readLog(call, partition, nodeId, request));
+    }
+
+    /** Logs the progress of the archive in {@code partition}, for {@code velocity backup --follow}. */
+    public CompletableFuture<Boolean> reportArchiveAsync(int partition, ArchiveReport report, Duration timeout) {
+        return calls.startCall("report_archive", timeout, call -> BackupCalls.reportArchive(call, partition, report));
     }
 
     /** Returns the schema revision that the replica on {@code nodeId} has applied, for {@code velocity backup}. */

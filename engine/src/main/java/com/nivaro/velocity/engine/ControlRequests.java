@@ -15,6 +15,7 @@ record ControlRequests(ReplicaSet replicas, StatusReporter statusReporter) {
             case STATUS -> request.answer(statusReporter.getStatus()::write);
             case CHECKPOINT -> getReplicaState(partition).requestCheckpoint(request);
             case BACKUP_STEP -> getReplicaState(partition).receiveBackupStep(request, body, arrivalNanos);
+            case READ_LOG -> replicas.getReplica(partition).getLogExporter().receiveRequest(request, body);
             case ACCEPT_DATA_LOSS -> {
                 replicas.getReplica(partition).getRaft().acceptDataLoss(LossCommand.readGivenUpNodeIds(body));
                 request.answerEmpty();

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.engine;
 
+import com.nivaro.velocity.engine.checkpoint.LogExporter;
 import com.nivaro.velocity.engine.checkpoint.ReplicaState;
 import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.engine.context.TrackedStorage;
@@ -37,6 +38,7 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
     private final ReplicaDeltas deltas;
     private final SuspectDeltaReceiver suspectDeltaReceiver;
     private final ReplicaWrites writes;
+    private final LogExporter logExporter;
     private final ObjLongConsumer<CommandLog> digestListener;
 
     private ReadQueue reads;
@@ -59,6 +61,7 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
                 nowNanos);
         replicaState = new ReplicaState(context, partition, raft, storage, recovered.checkpoint(), this, nowNanos);
         writes = new ReplicaWrites(context, partition, raft, replicaState);
+        logExporter = new LogExporter(context, raft, replicaState);
         deltas = new ReplicaDeltas(
                 context, shardDeltas, partition, raft, replicaState, writes::isLogAvailable, nowNanos);
         digestListener = deltas::proposeReflectedOffsets;
@@ -90,6 +93,10 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
         return writes;
     }
 
+    LogExporter getLogExporter() {
+        return logExporter;
+    }
+
     ReadQueue getReads() {
         return reads;
     }
@@ -118,6 +125,7 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
         long deadline = Math.min(proposalDeadlineNanos, raft.poll(nowNanos));
         deadline = Math.min(deadline, writes.poll(nowNanos));
         deadline = Math.min(deadline, reads.poll(nowNanos));
+        deadline = Math.min(deadline, logExporter.poll(nowNanos));
         if (context.pollSchedule().tryStartMaintenance(partition, nowNanos)) {
             replicaState.poll(nowNanos);
             // Until cluster time is known, a restored state keeps the read time for which it was prepared.
@@ -150,6 +158,7 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
         writes.beginRemoval();
         deltas.beginRemoval();
         reads.close(reason);
+        logExporter.refusePending("the replica has moved to another node");
         replicaState.beginRemoval(reason);
     }
 

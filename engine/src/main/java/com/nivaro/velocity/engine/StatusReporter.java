@@ -1,5 +1,8 @@
 package com.nivaro.velocity.engine;
 
+import org.jspecify.annotations.Nullable;
+import com.nivaro.velocity.protocol.frame.ArchiveReport;
+import com.nivaro.velocity.processor.state.ArchiveProgress;
 import com.nivaro.velocity.engine.context.Instants;
 import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.engine.request.RequestMeters;
@@ -40,6 +43,7 @@ final class StatusReporter {
             }
         }
         addClockCounter(counters);
+        counters.putAll(getArchiveCounters());
         context.host().addCounters(counters);
         return new ShardStatus(
                 Stream.concat(
@@ -55,17 +59,32 @@ final class StatusReporter {
                 replicas.getAll().stream()
                         .map(replica -> getGauges(replica, nowNanos))
                         .toList(),
-                getClockOffsetMillis());
+                getClockOffsetMillis(),
+ getArchiveCounters());
     }
 
-    /** Counters add up over a node's shards, so only the shard with the node's first partition reports it. */
-    private void addClockCounter(Map<String, Long> counters) {
+    /** Counters add up over a node's shards, so only the shard with the node's first partition reports those of the cluster. */
+    private @Nullable Replica findFirstReplica() {
         List<Integer> partitions = context.layoutHolder()
                 .getLayout()
                 .getPartitions(context.config().nodeId(), 0, 1);
-        if (!partitions.isEmpty()
-                && replicas.findReplica(partitions.getFirst()) != null
-                && context.clock().isKnown()) {
+        return partitions.isEmpty() ? null : replicas.findReplica(partitions.getFirst());
+    }
+
+    /** A cut covers all partitions, so any of them knows the lag. */
+    private Map<String, Long> getArchiveCounters() {
+        Replica replica = findFirstReplica();
+        ArchiveProgress archive = replica == null ? null : replica.getState().getArchive();
+        if (archive == null || archive.getArchiveId() == 0) {
+            return Map.of();
+        }
+        long timeMillis = context.clock().isKnown() ? context.clock().getTimeMillis() : context.host().getWallMillis();
+        return Map.of(
+                ArchiveReport.LAG_MILLIS, archive.computeLagMillis(timeMillis), ArchiveReport.MAX_LAG_MILLIS, archive.getMaxLagMillis());
+    }
+
+    private void addClockCounter(Map<String, Long> counters) {
+        if (findFirstReplica() != null && context.clock().isKnown()) {
             counters.put("clock_offset_ms", getClockOffsetMillis());
             counters.put(ShardStatus.CLUSTER_TIME_MILLIS, context.clock().getTimeMillis());
         }

@@ -1,5 +1,9 @@
 package com.nivaro.velocity.processor;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import com.nivaro.velocity.processor.state.ArchiveProgress;
+import com.nivaro.velocity.processor.packing.EntryUnpacker;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.FormatVersions;
 import com.nivaro.velocity.processor.state.PartitionLineage;
@@ -42,18 +46,46 @@ public final class BackupEntries {
         return List.copyOf(chunks);
     }
 
-    /** Applies the recorded entries of one partition to the state of its checkpoint. */
+    /** The last index at which a cut of an archive has each kind of command, like the steps of a backup. */
+    public record Bounds(long trimIndex, long deliveryIndex, long writeIndex, long bindingIndex) {
+        /** Returns the step after which a backup would have recorded the entry, or null if all its commands are kept. */
+        @Nullable
+        BackupStep findCompletedStep(long index) {
+            if (index <= trimIndex) {
+                return null;
+            }
+            if (index <= deliveryIndex) {
+                return BackupStep.BEGIN;
+            }
+            return index <= writeIndex ? BackupStep.END_DELIVERIES : BackupStep.END_WRITES;
+        }
+    }
+
+    /** Applies the recorded entries of one partition to the state of its checkpoint, and then those of an archive. */
     public static final class Replay {
         private final PartitionState state;
-        private final long checkpointIndex;
+        private final @Nullable Bounds bounds;
+        private final EntryUnpacker unpacker = new EntryUnpacker();
+        private long lastIndex;
 
         /** No write up to this offset is omitted. */
         private long keptOffset;
 
         public Replay(PartitionState state, long checkpointIndex) {
+            this(state, checkpointIndex, null);
+        }
+
+        /** {@code bounds} replace the steps of the backup, unless they are null. All its entries must precede them. */
+        public Replay(PartitionState state, long checkpointIndex, @Nullable Bounds bounds) {
             this.state = state;
-            this.checkpointIndex = checkpointIndex;
+            this.bounds = bounds;
+            lastIndex = checkpointIndex;
             keptOffset = state.getOffset();
+        }
+
+        /** Returns the index of the last applied entry, or else that of the checkpoint. */
+        public long getLastIndex() {
+            return lastIndex;
         }
 
         /** Applies those commands of {@code chunk} that belong to the backup and follow the checkpoint. */
@@ -61,24 +93,58 @@ public final class BackupEntries {
             ByteReader reader = FormatVersions.readVersion(new ByteReader(chunk), VERSION, "backup entries");
             while (reader.hasRemaining()) {
                 BackupStep completedStep = BackupStep.read(reader);
+                replayEntry(reader.readVarLong(), reader.readVarLong(), reader.readSizedBytes(), bounds == null ? completedStep : null);
+            }
+        }
+
+        /** Applies those {@code entries} of a {@code LogPage} that follow the applied ones and are within the bounds. */
+        public void replayArchivedEntries(byte[] entries) {
+            Bounds cut = Objects.requireNonNull(bounds);
+            ByteReader reader = new ByteReader(entries);
+            while (reader.hasRemaining()) {
                 long index = reader.readVarLong();
                 long epoch = reader.readVarLong();
                 byte[] entry = reader.readSizedBytes();
-                if (index > checkpointIndex) {
-                    state.applyEntry(epoch, filterCommands(new ByteReader(entry), completedStep), 0, null);
-                    keptOffset = completedStep.compareTo(BackupStep.END_WRITES) < 0 ? state.getOffset() : keptOffset;
+                if (index <= cut.bindingIndex) {
+                    replayEntry(index, epoch, entry, cut.findCompletedStep(index));
                 }
             }
         }
 
+        private void replayEntry(long index, long epoch, byte[] entry, @Nullable BackupStep completedStep) {
+            if (index <= lastIndex) {
+                return;
+            }
+            boolean isPacked = EntryUnpacker.isPacked(entry, 0);
+            int offset = isPacked ? unpacker.unpackEntry(entry, 0) : 0;
+            byte[] array = isPacked ? unpacker.getArray() : entry;
+            if (completedStep == null) {
+                state.applyEntry(epoch, array, offset, null);
+            } else {
+                state.applyEntry(epoch, filterCommands(new ByteReader(array, offset, array.length - offset), completedStep), 0, null);
+            }
+            lastIndex = index;
+            if (completedStep == null || completedStep.compareTo(BackupStep.END_WRITES) < 0) {
+                keptOffset = state.getOffset();
+            }
+        }
+
+        /** Like {@link #markRestored(UUID, long, long, long)}, without a fence. */
+        public void markRestored(UUID backupClusterId, long lostSinceMillis) {
+            markRestored(backupClusterId, lostSinceMillis, 0, 0);
+        }
+
         /**
          * Starts the timeline of the new cluster, which refuses decisions until the loss of the writes since {@code
-         * lostSinceMillis} is accepted.
+         * lostSinceMillis} is accepted. It continues the archive {@code archiveId}, unless {@code fenceSequence} is 0.
          */
-        public void markRestored(UUID backupClusterId, long lostSinceMillis) {
+        public void markRestored(UUID backupClusterId, long lostSinceMillis, long archiveId, long fenceSequence) {
             ByteWriter entry = new ByteWriter().writeLong(state.getLogTime());
             RestoreGuard.writeRestoreCommand(lostSinceMillis, entry);
             PartitionLineage.writeForkCommand(CommandType.FORK_CLUSTER, backupClusterId, keptOffset, entry);
+            if (fenceSequence != 0) {
+                ArchiveProgress.writeFencedRestoreCommand(archiveId, fenceSequence, entry);
+            }
             state.applyEntry(state.getEpoch(), entry.toByteArray(), 0, null);
         }
     }

@@ -1,5 +1,8 @@
 package com.nivaro.velocity.processor;
 
+import com.nivaro.velocity.protocol.frame.ArchiveReport;
+import com.nivaro.velocity.processor.state.ArchiveProgress;
+import com.nivaro.velocity.processor.request.PreparedArchiveReport;
 import com.nivaro.velocity.processor.aggregate.AggregateMemory;
 import com.nivaro.velocity.processor.aggregate.RecentValues;
 import com.nivaro.velocity.processor.aggregate.WindowInputLog;
@@ -122,6 +125,7 @@ public final class PartitionState implements AutoCloseable {
             case ACCEPT_RESTORE ->
                 new RestoreAcceptance(components.restoreGuard().getUnrecordedLostSinceMillis());
             case REPORT_LOST_POSITION -> new LostPositionReport(body.readCounter());
+            case REPORT_ARCHIVE -> new PreparedArchiveReport(ArchiveReport.read(body));
             case MARK_HISTORY -> new EmptyWrite(CommandType.MARK_HISTORY);
             default -> throw new MalformedDataException("frame type %s is not a write".formatted(type));
         };
@@ -287,6 +291,10 @@ public final class PartitionState implements AutoCloseable {
 
     public long getTrimmedSequence(int destination) {
         return components.outbox().getTrimmedSequence(destination);
+    }
+
+    public ArchiveProgress getArchive() {
+        return components.archive();
     }
 
     public Outbox getOutbox() {

@@ -2,6 +2,7 @@ package com.nivaro.velocity.processor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
@@ -36,7 +37,7 @@ class BackupEntriesTest {
             """, "backup.yaml");
     private static final Requests REQUESTS = new Requests(SCHEMA, 0);
 
-    private static final class Partition {
+    private final class Partition {
         final TestReplica live;
 
         /** Follows {@link #live} up to the checkpoint, and then gets the recorded entries. */
@@ -44,6 +45,12 @@ class BackupEntriesTest {
 
         final BackupEntries entries = new BackupEntries();
         BackupStep completedStep = BackupStep.PREPARE;
+
+        /** What an archive gets in place of {@link #entries}, and the last index at each of its barriers. */
+        final ByteWriter archivedEntries = new ByteWriter();
+
+        final List<Long> barrierIndexes = new ArrayList<>();
+        long lastIndex;
 
         Partition(int partition) {
             live = new TestReplica(SCHEMA, partition, PARTITION_COUNT, 1);
@@ -54,16 +61,29 @@ class BackupEntriesTest {
             ByteWriter entry = TestReplica.beginEntry(TIME);
             commandEncoder.accept(entry);
             live.applyEntry(entry, null);
-            if (completedStep == BackupStep.PREPARE) {
+            lastIndex++;
+            if (isArchive) {
+                archivedEntries.writeVarLong(lastIndex).writeVarLong(TestReplica.EPOCH);
+                archivedEntries.writeSizedBytes(Arrays.copyOfRange(entry.getArray(), 1, entry.getSize()));
+            } else if (completedStep == BackupStep.PREPARE) {
                 restored.applyEntry(entry, null);
             } else if (completedStep != BackupStep.END_BINDINGS) {
-                entries.addEntry(completedStep, 1, TestReplica.EPOCH, entry.toByteArray(), 1);
+                entries.addEntry(completedStep, lastIndex, TestReplica.EPOCH, entry.toByteArray(), 1);
             }
         }
 
         void commitWrite(FrameType type, byte[] body) {
             commitCommand(
                     entry -> live.writeCommand(live.getState().prepareWrite(type, new ByteReader(body)), TIME, entry));
+        }
+
+        void replayEntries() {
+            var bounds = new BackupEntries.Bounds(barrierIndexes.get(1), barrierIndexes.get(2), barrierIndexes.get(3), barrierIndexes.get(4));
+            var replay = new BackupEntries.Replay(restored.getState(), 0, isArchive ? bounds : null);
+            entries.listChunks().forEach(replay::replayChunk);
+            if (isArchive) {
+                replay.replayArchivedEntries(archivedEntries.toByteArray());
+            }
         }
 
         boolean hasRestoredRecord(byte[] key) {
@@ -74,10 +94,18 @@ class BackupEntriesTest {
     private final List<Partition> partitions = new ArrayList<>();
     private final List<String> idempotencyKeys = new ArrayList<>();
     private final Random random = new Random();
+    private boolean isArchive;
 
     @Property(tries = 20, seed = "20270107", shrinking = ShrinkingMode.OFF)
     void restoresNoDeliveryWithoutItsEventAndNoOutcomeWithoutItsBinding(@ForAll long seed) {
         new BackupEntriesTest().runScenario(seed);
+    }
+
+    @Property(tries = 20, seed = "20270110", shrinking = ShrinkingMode.OFF)
+    void restoresAConsistentCutFromFourBarriersOfAnArchive(@ForAll long seed) {
+        var scenario = new BackupEntriesTest();
+        scenario.isArchive = true;
+        scenario.runScenario(seed);
     }
 
     private void runScenario(long seed) {
@@ -89,14 +117,10 @@ class BackupEntriesTest {
             for (Partition partition : order) {
                 IntStream.range(0, random.nextInt(30)).forEach(_ -> commitRandomCommand());
                 partition.completedStep = step;
+                partition.barrierIndexes.add(partition.lastIndex);
             }
         }
-        for (Partition partition : partitions) {
-            partition
-                    .entries
-                    .listChunks()
-                    .forEach(new BackupEntries.Replay(partition.restored.getState(), 0)::replayChunk);
-        }
+        partitions.forEach(Partition::replayEntries);
         assertConsistentCut();
         for (Partition partition : partitions) {
             partition.live.close();

@@ -2,6 +2,7 @@ package com.nivaro.velocity.raft;
 
 import static com.nivaro.velocity.protocol.NodeAddress.NO_NODE;
 
+import com.nivaro.velocity.raft.context.AppliedEntries;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.raft.context.FreshnessRounds;
@@ -48,6 +49,7 @@ public final class RaftReplica {
     private final MessageDispatcher dispatcher;
     private final ReplicaDescriptions descriptions;
     private final UnappliedEntries unappliedEntries;
+    private final AppliedEntries appliedEntries;
     private @Nullable Suspension suspension;
     private long deadlineNanos;
 
@@ -71,6 +73,7 @@ public final class RaftReplica {
         dispatcher = new MessageDispatcher(context, roles, verifier, repair);
         descriptions = new ReplicaDescriptions(context, roles, verifier.verification);
         unappliedEntries = new UnappliedEntries(context);
+        appliedEntries = new AppliedEntries(context);
     }
 
     /** Handles a peer's message. A {@link MalformedDataException} leaves the replica unchanged. */
@@ -255,6 +258,10 @@ public final class RaftReplica {
 
     public long getAppliedIndex() {
         return log.getAppliedIndex();
+    }
+
+    public AppliedEntries getAppliedEntries() {
+        return appliedEntries;
     }
 
     public long getDurableIndex() {

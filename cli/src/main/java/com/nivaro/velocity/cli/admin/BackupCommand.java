@@ -1,5 +1,7 @@
 package com.nivaro.velocity.cli.admin;
 
+import java.util.stream.Stream;
+import com.nivaro.velocity.server.archive.ArchiveFollower;
 import com.nivaro.velocity.cli.common.ClientCommand;
 import com.nivaro.velocity.cli.common.ClusterOptions;
 import com.nivaro.velocity.cli.common.StoreOptions;
@@ -30,7 +32,8 @@ import tools.jackson.databind.node.ObjectNode;
 /** {@code velocity backup}. */
 @Command(
         name = "backup",
-        description = "Back a running cluster up to TARGET, and copy only the files that TARGET lacks.")
+        description = "Back a running cluster up to TARGET, and copy only the files that TARGET lacks.",
+ subcommands = UnfollowCommand.class)
 public final class BackupCommand implements Callable<Integer> {
     @Spec
     private @Nullable CommandSpec spec;
@@ -50,6 +53,24 @@ public final class BackupCommand implements Callable<Integer> {
 
     @Mixin
     private StoreOptions store = new StoreOptions();
+
+    @Option(names = "--follow", description = "Keep running, and archive every write in TARGET.")
+    private boolean follows;
+
+    @Option(names = "--retain", paramLabel = "DURATION", description = "With --follow: how far back a restore can go (default: 1h).")
+    private Duration retention = Duration.ofHours(1);
+
+    @Option(
+            names = "--max-lag",
+            paramLabel = "DURATION",
+            description = "With --follow: report a status problem if the archive is further behind (default: 10s).")
+    private Duration maxLag = Duration.ofSeconds(10);
+
+    @Option(
+            names = "--base-after",
+            paramLabel = "MIB",
+            description = "With --follow: the log after which a new base shortens a restore (default: 1024).")
+    private int maxLogMebibytes = 1024;
 
     @Option(names = "--no-encryption", description = "Write to a bucket without --key-file.")
     private boolean allowsPlaintext;
@@ -97,10 +118,26 @@ public final class BackupCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "a backup to a bucket needs --key-file, or else --no-encryption; create a key with `openssl rand -base64 32`");
         }
+        if (maxLogMebibytes < 1 || retention.isNegative() || !maxLag.isPositive()) {
+            throw new IllegalArgumentException("--base-after and --max-lag must be positive, and --retain at least 0s");
+        }
+        if (!follows
+                && Stream.of("--retain", "--max-lag", "--base-after")
+                        .anyMatch(Objects.requireNonNull(spec).commandLine().getParseResult()::hasMatchedOption)) {
+            throw new IllegalArgumentException("--retain, --max-lag and --base-after need --follow");
+        }
         var options = new BackupRun.Options(
                 cluster.createClientTls(), (long) mebibytesPerSecond << 20, maxAge, System.err::println);
         try (ObjectStore objects = store.openStore(target);
                 VelocityClient client = cluster.connectClient(Duration.ofSeconds(10))) {
+            if (follows) {
+                new ArchiveFollower(
+                                client,
+                                new BackupTarget(objects),
+                                new ArchiveFollower.Options(options, retention, maxLag, (long) maxLogMebibytes << 20))
+                        .followCluster();
+                return ExitCode.OK;
+            }
             BackupRun.Result result = new BackupRun(client, new BackupTarget(objects), options).takeBackup();
             printResult(
                     describeBackup("complete", result.backup()).put("copied_bytes", result.copiedBytes()),

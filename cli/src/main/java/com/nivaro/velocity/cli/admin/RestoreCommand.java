@@ -1,5 +1,7 @@
 package com.nivaro.velocity.cli.admin;
 
+import com.nivaro.velocity.server.restore.RestoreSelection.Fencing;
+import com.nivaro.velocity.server.restore.RestoreSelection;
 import com.nivaro.velocity.cli.common.ClusterShapeOptions;
 import com.nivaro.velocity.cli.common.StoreOptions;
 import com.nivaro.velocity.server.backup.BackupSummary;
@@ -41,8 +43,17 @@ public final class RestoreCommand implements Callable<Integer> {
     @Option(names = "--config", paramLabel = "F", description = "Fill the empty data directory of the node in F.")
     private @Nullable Path configFile;
 
-    @Option(names = "--id", paramLabel = "ID", description = "Default: the newest backup.")
+    @Option(names = "--id", paramLabel = "ID", description = "Default: the newest backup, or the latest cut of an archive.")
     private @Nullable String id;
+
+    @Option(names = "--until", paramLabel = "TIME", description = "Take the last cut or backup up to TIME, such as 2027-01-10T08:00:00Z.")
+    private @Nullable Instant until;
+
+    @Option(names = "--no-fence", description = "Restore a copy, and leave the archive to its cluster.")
+    private boolean skipsFence;
+
+    @Option(names = "--fence-running", description = "Fence an archive although its cluster still writes to it.")
+    private boolean fencesRunning;
 
     @Option(
             names = "--secret-file",
@@ -78,7 +89,12 @@ public final class RestoreCommand implements Callable<Integer> {
             throw new ParameterException(
                     Objects.requireNonNull(spec).commandLine(), "give SOURCE and one of --directory and --config");
         }
-        NodeRestore restore = new StoredBackups(store.openStore(source)).openBackup(id);
+        if (skipsFence && fencesRunning) {
+            throw new IllegalArgumentException("give only one of --no-fence and --fence-running");
+        }
+        Fencing fencing = fencesRunning ? Fencing.ALWAYS : Fencing.IF_STOPPED;
+        NodeRestore restore = new StoredBackups(store.openStore(source))
+                .openSelection(new RestoreSelection(id, until, skipsFence ? Fencing.NONE : fencing));
         if (!allowsNewDecisionIds) {
             restore.requireStableDecisionIds();
         }
@@ -97,6 +113,9 @@ public final class RestoreCommand implements Callable<Integer> {
                 restore.getLostSince(),
                 Instant.now().truncatedTo(ChronoUnit.MILLIS),
                 directory == null ? "--servers HOST:PORT" : "--directory " + directory);
+        if (restore.hasFence()) {
+            System.err.println("The archive is fenced. Continue it with `velocity backup --follow` on the restored cluster.");
+        }
         return ExitCode.OK;
     }
 

@@ -1,5 +1,8 @@
 package com.nivaro.velocity.client.admin;
 
+import com.nivaro.velocity.protocol.frame.LogRequest;
+import com.nivaro.velocity.protocol.frame.LogPage;
+import com.nivaro.velocity.protocol.frame.ArchiveReport;
 import com.nivaro.velocity.client.internal.call.Call;
 import com.nivaro.velocity.client.internal.call.FutureResults;
 import com.nivaro.velocity.client.internal.call.ReadConstraints;
@@ -58,6 +61,21 @@ public final class BackupCalls {
         return FutureResults.whenAllDone(
                 answers,
                 () -> answers.stream().mapToLong(FutureResults::getResult).sum());
+    }
+
+    public static CompletableFuture<LogPage> readLog(Call call, int partition, int nodeId, LogRequest request) {
+        return call.submitOperatorRequest(
+                FrameType.READ_LOG,
+                nodeId,
+                partition,
+                Request.NONE,
+                request.write(new ByteWriter()),
+                (answer, answerPartition, answerNodeId) -> LogPage.read(answer));
+    }
+
+    public static CompletableFuture<Boolean> reportArchive(Call call, int partition, ArchiveReport report) {
+        return call.submitWrite(
+                FrameType.REPORT_ARCHIVE, partition, report.write(new ByteWriter()), (answer, answerPartition, nodeId) -> true);
     }
 
     /**

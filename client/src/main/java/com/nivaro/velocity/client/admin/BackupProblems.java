@@ -1,16 +1,34 @@
 package com.nivaro.velocity.client.admin;
 
+import java.util.ArrayList;
+import com.nivaro.velocity.protocol.frame.ArchiveReport;
 import com.nivaro.velocity.protocol.LastBackup;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 
-/** The status problem of an overdue backup. */
+/** The status problems of an overdue backup and of an archive that is behind. */
 public final class BackupProblems {
     private BackupProblems() {}
 
     /** Uses the lowest age that a node reports, so that one fast clock or one outdated map raises no alarm. */
     public static List<String> listProblems(List<Map<String, Long>> nodeCounters) {
+        List<String> problems = new ArrayList<>(listBackupProblems(nodeCounters));
+        nodeCounters.stream()
+                .filter(counters -> counters.containsKey(ArchiveReport.LAG_MILLIS))
+                .min(Comparator.comparing(counters -> counters.getOrDefault(ArchiveReport.LAG_MILLIS, 0L)))
+                .ifPresent(counters -> {
+                    long lagMillis = counters.getOrDefault(ArchiveReport.LAG_MILLIS, 0L);
+                    if (lagMillis > counters.getOrDefault(ArchiveReport.MAX_LAG_MILLIS, 0L)) {
+                        problems.add(("the archive is %s s behind; start `velocity backup --follow` or read its output,"
+                                        + " or end the archive with `velocity backup unfollow`")
+                                .formatted(lagMillis / 1000));
+                    }
+                });
+        return problems;
+    }
+
+    private static List<String> listBackupProblems(List<Map<String, Long>> nodeCounters) {
         return nodeCounters.stream()
                 .filter(counters -> counters.containsKey(LastBackup.AGE_SECONDS))
                 .min(Comparator.comparing(counters -> counters.getOrDefault(LastBackup.AGE_SECONDS, 0L)))

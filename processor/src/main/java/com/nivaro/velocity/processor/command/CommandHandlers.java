@@ -25,6 +25,7 @@ public final class CommandHandlers {
     private final RequestHandlers requests;
     private final DeltaHandlers deltas;
     private final TimelineHandlers timelines;
+    private final ArchiveHandlers archive;
     private final V010Handlers v010;
 
     private CommandHandlers(PartitionComponents components, StreamAppliers streams) {
@@ -35,6 +36,7 @@ public final class CommandHandlers {
         requests = new RequestHandlers(components, streams);
         deltas = new DeltaHandlers(components);
         timelines = new TimelineHandlers(components);
+        archive = new ArchiveHandlers(components);
         v010 = new V010Handlers(components, streams);
     }
 
@@ -80,7 +82,9 @@ public final class CommandHandlers {
             case UNCERTAIN_TIME -> fromEffect(_ -> progress.markTimeUncertain());
 
             case OMITTED -> fromEffect(_ -> {});
-            case RESTORE -> fromEffect(components.restoreGuard()::applyRestoreCommand);
+            case RESTORE -> fromEffect(archive::applyRestore);
+            case FENCED_RESTORE -> fromEffect(archive::applyFencedRestore);
+            case REPORT_ARCHIVE -> archive::applyReport;
             case ACCEPT_RESTORE -> timelines::applyRestoreAcceptance;
             case FORK -> fromEffect(timelines::applyFork);
             case FORK_CLUSTER -> fromEffect(timelines::applyClusterFork);

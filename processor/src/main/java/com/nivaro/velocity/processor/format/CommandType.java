@@ -142,6 +142,12 @@ public enum CommandType {
     /** Follows {@link #RESTORE}: the id of the backup's cluster, and the {@code var} offset before any omitted write. */
     FORK_CLUSTER(44, Offset.NEXT, END_WRITES),
 
+    /** From feature level 3: an {@code ArchiveReport}. */
+    REPORT_ARCHIVE(80, Offset.NEXT, END_WRITES),
+
+    /** From feature level 3, after {@link #RESTORE}: the {@code i64} id of the fenced archive, and the {@code var} number of the fence. */
+    FENCED_RESTORE(81, Offset.NEXT, END_WRITES),
+
     /** Answers with its position and the partition's timelines. The body is empty. */
     MARK_HISTORY(45, Offset.NEXT, END_WRITES),
 

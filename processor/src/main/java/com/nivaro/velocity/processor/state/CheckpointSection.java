@@ -28,6 +28,10 @@ public record CheckpointSection(
                     (components, section) -> components.restoreGuard().writeRollback(section),
                     (components, section) -> components.restoreGuard().restoreRollback(section)),
             new CheckpointSection(
+                    30,
+                    (components, section) -> components.archive().writeCheckpoint(section),
+                    (components, section) -> components.archive().restoreCheckpoint(section)),
+            new CheckpointSection(
                     3,
                     (components, section) -> components.windows().getSnapshots().writeCheckpoint(section),
                     (components, section) -> components.windows().getSnapshots().restoreCheckpoint(section)));

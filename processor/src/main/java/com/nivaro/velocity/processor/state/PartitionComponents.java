@@ -20,6 +20,7 @@ public record PartitionComponents(
         OutcomeFeed feed,
         KeyStateUpdates stateUpdates,
         RestoreGuard restoreGuard,
+        ArchiveProgress archive,
         PartitionLineage lineage)
         implements AutoCloseable {
 
@@ -47,6 +48,7 @@ public record PartitionComponents(
                 new OutcomeFeed(schema.getStreams().size(), records),
                 new KeyStateUpdates(),
                 new RestoreGuard(),
+new ArchiveProgress(),
                 lineage);
     }
 

@@ -38,6 +38,9 @@ public enum Feature {
     HISTORY_READS(3),
     /** Log entries omit the bytes that their appends and deltas repeat. */
     PACKED_ENTRIES(3),
+
+    /** Replicas serve their logs to an archive, and partitions log its progress. */
+    ARCHIVE(3),
     ;
 
     private final int level;

@@ -9,6 +9,9 @@ public final class CheckpointTracker {
     private final RaftOptions options;
     private long checkpointIndex;
     private long peerNeededIndex = 1;
+    private long readerNeededIndex = Long.MAX_VALUE;
+    private long readerResidentIndex = Long.MAX_VALUE;
+    private long releasedReaderIndex = Long.MAX_VALUE;
     private long releasedCheckpointIndex;
     private long releasedNeededIndex = 1;
     private long deletableIndex;
@@ -36,6 +39,20 @@ public final class CheckpointTracker {
         peerNeededIndex = index;
     }
 
+    /** See {@link AppliedEntries#setStoredIndex}. */
+    void setReaderNeededIndex(long index) {
+        readerNeededIndex = index;
+    }
+
+    void setReaderResidentIndex(long index) {
+        readerResidentIndex = index;
+    }
+
+    /** Returns the first applied entry that a peer or a reader should find in memory. */
+    long getResidentIndex() {
+        return Math.min(peerNeededIndex, readerResidentIndex);
+    }
+
     public void onCheckpointDurable(long index) {
         checkpointIndex = Math.max(checkpointIndex, index);
         releaseEntries();
@@ -43,11 +60,12 @@ public final class CheckpointTracker {
 
     public void releaseEntries() {
         long neededIndex = Math.min(peerNeededIndex, checkpointIndex + 1);
-        if (checkpointIndex != releasedCheckpointIndex || neededIndex != releasedNeededIndex) {
+        if (checkpointIndex != releasedCheckpointIndex || neededIndex != releasedNeededIndex || readerNeededIndex != releasedReaderIndex) {
+            releasedReaderIndex = readerNeededIndex;
             releasedCheckpointIndex = checkpointIndex;
             releasedNeededIndex = neededIndex;
             deletableIndex = Math.max(deletableIndex, neededIndex - 1);
-            storage.releaseEntries(checkpointIndex, neededIndex);
+            storage.releaseEntries(checkpointIndex, Math.min(neededIndex, readerNeededIndex));
         }
     }
 

@@ -51,7 +51,7 @@ public final class UnappliedEntries {
                 context.host.endCatchUpStep();
             }
         }
-        log.trimTail(context.checkpoints.getPeerNeededIndex());
+        log.trimTail(context.checkpoints.getResidentIndex());
         log.evictUnappliedEntries(limits.getMaxResidentBytes());
     }
 

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.backup;
 
+import com.nivaro.velocity.storage.archive.ArchiveLog;
 import com.nivaro.velocity.client.ClientTls;
 import com.nivaro.velocity.client.ClusterStatus;
 import com.nivaro.velocity.client.VelocityClient;
@@ -94,8 +95,15 @@ public final class BackupRun {
     }
 
     public Result takeBackup() throws IOException, InterruptedException {
+        new ArchiveLog(target.getStore()).requireEmpty();
         try (var _ = target.lockTarget()) {
             requireSameCluster();
+            return takeBase();
+        }
+    }
+
+    /** Like {@link #takeBackup}, for an archive, whose follower holds the lock and has checked the cluster. */
+    public Result takeBase() throws IOException, InterruptedException {
             int failureCount = 0;
             int conflictCount = 0;
             while (true) {
@@ -128,8 +136,7 @@ public final class BackupRun {
                     }
                 }
             }
-        }
-    }
+            }
 
     private String describeFullLocation() {
         return target.getStore().findLocalPath("") != null

@@ -65,7 +65,7 @@ public record BackupSettings(
         return new BackupSettings(secretFingerprint, newSchemas, origin, commandTimeMillis);
     }
 
-    BackupSettings withCommandTime(long timeMillis) {
+    public BackupSettings withCommandTime(long timeMillis) {
         return new BackupSettings(secretFingerprint, schemas, origin, timeMillis);
     }
 

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.metrics;
 
+import com.nivaro.velocity.protocol.frame.ArchiveReport;
 import com.nivaro.velocity.engine.ShardGauges;
 import com.nivaro.velocity.processor.aggregate.AggregateMemory;
 import io.prometheus.metrics.model.snapshots.Labels;
@@ -87,6 +88,14 @@ final class ReplicaMetrics {
                 replicas,
                 ShardGauges.Replica::uncheckpointedBytes);
         builder.addGauge(
+                "velocity_archive_lag_seconds",
+                "Age of the archive's newest cut; 0 without an archive.",
+                sumArchiveCounter(shards, ArchiveReport.LAG_MILLIS) / 1e3);
+        builder.addGauge(
+                "velocity_archive_max_lag_seconds",
+                "Lag beyond which the archive is behind; 0 without an archive.",
+                sumArchiveCounter(shards, ArchiveReport.MAX_LAG_MILLIS) / 1e3);
+        builder.addGauge(
                 "velocity_clock_skew_seconds",
                 "This node's wall clock minus cluster time.",
                 shards.stream()
@@ -110,5 +119,9 @@ final class ReplicaMetrics {
     /** A negative {@code stalenessMillis} means that the replica was never proven current. */
     private static double convertStaleness(long stalenessMillis) {
         return stalenessMillis < 0 ? Double.POSITIVE_INFINITY : stalenessMillis / 1e3;
+    }
+
+    private static long sumArchiveCounter(List<ShardGauges> shards, String name) {
+        return shards.stream().mapToLong(shard -> shard.archiveCounters().getOrDefault(name, 0L)).sum();
     }
 }

@@ -1,5 +1,10 @@
 package com.nivaro.velocity.server.restore;
 
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.Set;
+import com.nivaro.velocity.storage.archive.LogDownload;
+import com.nivaro.velocity.storage.archive.ArchiveLog;
 import com.nivaro.velocity.engine.host.RestoredCheckpoint;
 import com.nivaro.velocity.processor.BackupEntries;
 import com.nivaro.velocity.processor.PartitionState;
@@ -27,6 +32,7 @@ import com.nivaro.velocity.server.storage.StoredPartition;
 import com.nivaro.velocity.storage.backup.BackupCatalog;
 import com.nivaro.velocity.storage.backup.BackupTarget;
 import com.nivaro.velocity.storage.backup.ParallelTasks;
+import com.nivaro.velocity.storage.backup.StagingDirectory;
 import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
 import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
 import com.nivaro.velocity.storage.file.Directories;
@@ -53,12 +59,15 @@ public final class NodeRestore {
     /** Exists in the data directory for as long as its content is incomplete. */
     private static final String MARKER_NAME = "restore-incomplete";
 
+    private static final String LOG_DOWNLOAD_NAME = "restore-log";
+
     /** Each thread holds the windows of one partition in memory. */
     private static final int THREAD_COUNT = Math.max(4, Runtime.getRuntime().availableProcessors());
 
     private static final long CLUSTER_ID_SUFFIX_MASK = (1L << 48) - 1;
 
     private final BackupTarget source;
+    private final RestorePoint point;
     private final BackupCatalog catalog;
     private final BackupSettings settings;
     private final Schema schema;
@@ -68,9 +77,10 @@ public final class NodeRestore {
     /** No earlier restore can have used this id. */
     private @Nullable UUID createdClusterId;
 
-    NodeRestore(BackupTarget source, BackupCatalog catalog) {
+    NodeRestore(BackupTarget source, RestorePoint point) {
         this.source = source;
-        this.catalog = catalog;
+        this.point = point;
+        catalog = point.catalog();
         BackupSettings stored = BackupSettings.decode(catalog.settings());
         settings = isOfFirstRelease()
                 ? stored.withSchemas(SchemaSource.markFirstReleaseSuccessor(stored.schemas()))
@@ -118,6 +128,11 @@ public final class NodeRestore {
         return settings.computeLostSince(catalog.cutTime()).toEpochMilli();
     }
 
+    /** Returns whether the new cluster must continue the archive that it is restored from. */
+    public boolean hasFence() {
+        return point.fence() != null;
+    }
+
     public BackupSummary getSummary() {
         return BackupSummary.fromCatalog(catalog);
     }
@@ -152,7 +167,11 @@ public final class NodeRestore {
             Directories.deleteRecursively(directory.getLogDirectory());
             try (var storage = new CheckpointStorage(
                     directory.getStateDirectory(), CheckpointOptions.createUnpaced(catalog.getPartitionCount()))) {
-                initializeLog(config, directory, restorePartitions(config, storage, progressListener));
+                initializeLog(config, directory, restorePartitions(
+                        config.getPartitions(),
+                        storage,
+                        config.dataDirectory().resolve(LOG_DOWNLOAD_NAME),
+                        partition -> progressListener.accept("node %s: restored partition %s".formatted(config.nodeId(), partition))));
             }
             Files.delete(marker);
             Directories.syncPath(config.dataDirectory());
@@ -175,16 +194,16 @@ public final class NodeRestore {
     /** Fills {@code storage} with every partition, for a reader that starts no node. */
     public Map<Integer, StoredPartition> restoreStores(CheckpointStorage storage, IntConsumer completionListener)
             throws IOException {
-        Map<Integer, StoredPartition> restored = new ConcurrentHashMap<>();
-        ParallelTasks.runForEach(IntStream.range(0, getPartitionCount()).boxed().toList(), THREAD_COUNT, partition -> {
-            restored.put(partition, restorePartition(storage, partition));
-            completionListener.accept(partition);
-        });
-        return restored;
+        try (var staging = new StagingDirectory()) {
+            return restorePartitions(
+                    IntStream.range(0, getPartitionCount()).boxed().toList(), storage, staging.getPath().resolve(LOG_DOWNLOAD_NAME), completionListener);
+        }
     }
 
+    /** The fence is part of the restored state, so all nodes need the same. */
     private long getClusterIdSuffix() {
-        return catalog.cutTime().toEpochMilli() & CLUSTER_ID_SUFFIX_MASK;
+        long fenceSequence = point.fence() == null ? 0 : point.fence().sequence();
+        return (catalog.cutTime().toEpochMilli() ^ Long.reverse(fenceSequence) >>> 16) & CLUSTER_ID_SUFFIX_MASK;
     }
 
     private void requireMatchingConfig(NodeConfig config) {
@@ -210,33 +229,24 @@ public final class NodeRestore {
         }
     }
 
+    /** Fills {@code storage} with {@code partitions}. An archive's entries pass through {@code workDirectory}, which is then deleted. */
     private Map<Integer, StoredPartition> restorePartitions(
-            NodeConfig config, CheckpointStorage storage, Consumer<String> progressListener) throws IOException {
-        Map<Integer, StoredPartition> partitions = new ConcurrentHashMap<>();
-        ParallelTasks.runForEach(config.getPartitions(), THREAD_COUNT, partition -> {
-            partitions.put(partition, restorePartition(storage, partition));
-            progressListener.accept("node %s: restored partition %s".formatted(config.nodeId(), partition));
-        });
-        return partitions;
-    }
-
-    private StoredPartition restorePartition(CheckpointStorage storage, int partition) throws IOException {
-        var stored =
-                new StoredPartition(partition, catalog.getPartitionCount(), schema, storage.openPartition(partition));
-        source.restoreCheckpoint(catalog, partition, stored.store());
-        RestoredCheckpoint checkpoint = stored.restoreCheckpoint();
-        RecoveryPoint point = checkpoint.point();
-        try (PartitionState state = checkpoint.state()) {
-            var replay = new BackupEntries.Replay(state, point.index());
-            source.readEntries(catalog, partition, replay::replayChunk);
-            replay.markRestored(catalog.clusterId(), computeCutMillis());
-            lostSinceMillis.accumulateAndGet(state.getLostSinceMillis(), Math::min);
-            // The empty configuration replaces the members of the old cluster by the initial voters of the new one.
-            var restoredPoint = new RecoveryPoint(
-                    point.index() + 1, Math.max(point.epoch(), state.getEpoch()), RecoveryPoint.EMPTY.configuration());
-            stored.store().writeCheckpoint(restoredPoint, state.beginCheckpoint());
+            List<Integer> partitions, CheckpointStorage storage, Path workDirectory, IntConsumer completionListener) throws IOException {
+        Map<Integer, StoredPartition> restored = new ConcurrentHashMap<>();
+        try (var download = new LogDownload(workDirectory)) {
+            RestorePoint.LogRange log = point.log();
+            if (log != null) {
+                download.downloadObjects(new ArchiveLog(source.getStore()), log.firstSequence(), log.lastSequence(), Set.copyOf(partitions));
+            }
+            ParallelTasks.runForEach(partitions, THREAD_COUNT, partition -> {
+                var stored = new StoredPartition(partition, catalog.getPartitionCount(), schema, storage.openPartition(partition));
+                lostSinceMillis.accumulateAndGet(
+                        new PartitionRestore(source, point, stored).restorePartition(download, computeCutMillis()), Math::min);
+                restored.put(partition, stored);
+                completionListener.accept(partition);
+            });
         }
-        return stored;
+        return restored;
     }
 
     private boolean isOfFirstRelease() {

@@ -1,5 +1,14 @@
 package com.nivaro.velocity.server.restore;
 
+import java.util.stream.LongStream;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.NavigableSet;
+import java.util.Map;
+import java.util.Set;
+import com.nivaro.velocity.storage.backup.ParallelTasks;
+import com.nivaro.velocity.storage.archive.ArchiveHeader;
+import com.nivaro.velocity.storage.archive.ArchiveLog;
 import com.nivaro.velocity.server.backup.BackupSummary;
 import com.nivaro.velocity.storage.backup.BackupTarget;
 import com.nivaro.velocity.storage.backup.BackupVerifier;
@@ -15,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists, verifies and prunes the backups in a directory or a bucket. It needs no cluster. */
 public final class StoredBackups {
+    private static final int VERIFICATION_THREAD_COUNT = 8;
+
     private final BackupTarget target;
 
     /** {@code problems} has one message for each damaged or missing file. */
@@ -31,7 +42,7 @@ public final class StoredBackups {
         target = new BackupTarget(store);
     }
 
-    /** Returns the complete backups, oldest first, and reports those with a damaged catalog to {@code problemListener}. */
+    /** Returns the complete backups, oldest first, and then an archive's latest cut. Reports those with a damaged catalog to {@code problemListener}. */
     public List<BackupSummary> listBackups(Consumer<String> problemListener) throws IOException {
         List<BackupSummary> backups = new ArrayList<>();
         for (String id : target.listIds()) {
@@ -41,14 +52,22 @@ public final class StoredBackups {
                 problemListener.accept(String.valueOf(damage.getMessage()));
             }
         }
+        ArchiveHeader newest = new ArchiveLog(target.getStore()).findNewest();
+        if (newest != null && newest.latestCut().sequence() > 0) {
+            backups.add(BackupSummary.fromCatalog(RestorePoint.readCut(target, newest.latestCut().sequence(), "latest cut").catalog()));
+        }
         return backups;
     }
 
-    /** Verifies the backup {@code id}, or all if it is null. */
+    /** Verifies the backup {@code id}, or all and an archive's log if it is null. */
     public Verification verifyBackups(@Nullable String id) throws IOException {
         List<String> ids = target.selectIds(id);
         BackupTarget.Verification result = target.verifyBackups(ids);
-        return new Verification(ids, result.fileCount(), result.byteCount(), result.problems());
+        List<String> problems = new ArrayList<>(result.problems());
+        if (id == null) {
+            problems.addAll(verifyLog());
+        }
+        return new Verification(ids, result.fileCount(), result.byteCount(), problems);
     }
 
     /**
@@ -61,6 +80,7 @@ public final class StoredBackups {
         }
         // Checked first, so that locking creates nothing in a directory that was named by mistake.
         target.selectIds(null);
+        new ArchiveLog(target.getStore()).requireEmpty();
         try (var _ = target.lockTarget()) {
             List<String> ids = target.listIds();
             var verifier = new BackupVerifier(target);
@@ -81,8 +101,37 @@ public final class StoredBackups {
         }
     }
 
-    /** Opens the backup {@code id}, or the newest if it is null. */
+    /** Opens the backup or cut {@code id}, or the newest if it is null. It fences no archive. */
     public NodeRestore openBackup(@Nullable String id) throws IOException {
-        return new NodeRestore(target, target.readCatalog(target.selectIds(id).getLast()));
+        return openSelection(new RestoreSelection(id, null, RestoreSelection.Fencing.NONE));
+    }
+
+    public NodeRestore openSelection(RestoreSelection selection) throws IOException {
+        return new NodeRestore(target, selection.selectPoint(target));
+    }
+
+    /** Reads every object of an archive's log that a cut can need, and returns a message for each damaged or missing one. */
+    private List<String> verifyLog() throws IOException {
+        var log = new ArchiveLog(target.getStore());
+        Set<String> baseIds = Set.copyOf(target.listIds());
+        NavigableSet<Long> sequences = log.listObjects().navigableKeySet();
+        Set<String> problems = new ConcurrentSkipListSet<>();
+        Map<Long, Long> lastSequenceByFirst = new ConcurrentHashMap<>();
+        ParallelTasks.runForEach(sequences, VERIFICATION_THREAD_COUNT, sequence -> {
+            try {
+                if (log.readContent(sequence).header().body() instanceof ArchiveHeader.Entries entries
+                        && entries.cut() != null
+                        && entries.base() != null
+                        && baseIds.contains(entries.base().id())) {
+                    lastSequenceByFirst.merge(entries.base().firstSequence(), sequence, Math::max);
+                }
+            } catch (DamagedStoreException damage) {
+                problems.add(String.valueOf(damage.getMessage()));
+            }
+        });
+        lastSequenceByFirst.forEach((first, last) -> LongStream.range(first, last)
+                .filter(sequence -> !sequences.contains(sequence))
+                .forEach(sequence -> problems.add(log.formatLocation(sequence) + " is missing")));
+        return List.copyOf(problems);
     }
 }

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.security;
 
+import com.nivaro.velocity.protocol.frame.ArchiveReport;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataCommand;
@@ -82,7 +83,13 @@ public final class FrameAuthorizer {
             boolean mayLackFeatureRole = type == FrameType.APPEND && !Access.READ_STREAM.isGrantedBy(wildcardRoleMask);
             if (access == Access.ADMINISTER_CLUSTER) {
                 security.requireAccess(caller, access, Principal.ALL_STREAMS, describeOperation(type));
-                security.recordAdminAction(caller, describeOperation(type), describeAction(type, partition, reader));
+                // An archive sends hundreds of requests per second, so only its first read and its claims are audited.
+                if (type != FrameType.REPORT_ARCHIVE || ArchiveReport.read(reader).action() != ArchiveReport.Action.ADVANCE) {
+                    security.recordAdminAction(caller, describeOperation(type), describeAction(type, partition, reader));
+                }
+                if (type == FrameType.READ_LOG) {
+                    unconditionalTypes.add(type);
+                }
                 if (type == FrameType.BACKUP_STEP) {
                     security.recordBackupCaller(BackupTicket.read(reader), caller);
                 }

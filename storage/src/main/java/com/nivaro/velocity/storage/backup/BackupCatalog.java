@@ -27,12 +27,16 @@ public record BackupCatalog(
             DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
     /** Returns the sequence number in {@code id}, which so is known even if the catalog is damaged. */
-    static long parseSequence(String id) {
+    public static long parseSequence(String id) {
         Matcher suffix = SEQUENCE_SUFFIX.matcher(id);
         return suffix.find() ? Long.parseLong(suffix.group(1)) : 0;
     }
 
     public String getId() {
+        return formatId(cutTime, sequence);
+    }
+
+    public static String formatId(Instant cutTime, long sequence) {
         return ID_FORMAT.format(cutTime) + (sequence == 0 ? "" : "-" + sequence);
     }
 

@@ -22,6 +22,7 @@ import java.util.TreeMap;
 public record DirectoryStore(Path root) implements ObjectStore {
     private static final String UNFINISHED_PREFIX = "uncommitted-";
     private static final String UNFINISHED_SUFFIX = ".tmp";
+    private static final long MIN_UNFINISHED_AGE_MILLIS = 60_000;
 
     @Override
     public String formatLocation(String name) {
@@ -97,12 +98,14 @@ public record DirectoryStore(Path root) implements ObjectStore {
         }
     }
 
-    /** A concurrent {@link #tryCreateObject} can fail, and must then be repeated. */
+    /** Spares recent files, because {@link #tryCreateObject} needs no lock. One that loses its file fails, and may be repeated. */
     @Override
     public void deleteUnfinishedWrites() throws IOException {
         for (String name : listObjects("").keySet()) {
             if (name.startsWith(UNFINISHED_PREFIX) && name.endsWith(UNFINISHED_SUFFIX)) {
-                Files.deleteIfExists(root.resolve(name));
+                if (root.resolve(name).toFile().lastModified() < System.currentTimeMillis() - MIN_UNFINISHED_AGE_MILLIS) {
+                    Files.deleteIfExists(root.resolve(name));
+                }
             }
         }
     }

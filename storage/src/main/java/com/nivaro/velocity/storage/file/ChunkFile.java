@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.file;
 
+import java.util.function.Predicate;
 import com.nivaro.velocity.protocol.codec.LittleEndian;
 import java.io.EOFException;
 import java.io.IOException;
@@ -61,6 +62,15 @@ public final class ChunkFile {
     /** Like {@link #readChunks(Path, Consumer)}, for the content of a file of at most {@code maxBytes} at {@code location}. */
     public static void readChunks(InputStream input, long maxBytes, String location, Consumer<byte[]> consumer)
             throws IOException {
+        readChunksWhile(input, maxBytes, location, chunk -> {
+            consumer.accept(chunk);
+            return true;
+        });
+    }
+
+    /** Stops once {@code consumer} returns false. */
+    public static void readChunksWhile(InputStream input, long maxBytes, String location, Predicate<byte[]> consumer)
+            throws IOException {
         var checksum = new CRC32C();
         try {
             while (true) {
@@ -75,10 +85,9 @@ public final class ChunkFile {
                 if (LittleEndian.getInt(readBytes(input, Integer.BYTES), 0) != (int) checksum.getValue()) {
                     throw new DamagedStoreException(location + " fails its checksum");
                 }
-                if (length == END_LENGTH) {
+                if (length == END_LENGTH || !consumer.test(chunk)) {
                     return;
                 }
-                consumer.accept(chunk);
             }
         } catch (EOFException cause) {
             throw new DamagedStoreException(location + " is missing or truncated", cause);

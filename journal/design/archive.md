@@ -1,0 +1,30 @@
+# Buckets and the continuous archive
+
+## The problem
+
+A lost region cost everything since the last backup, and backups went only to a local directory, unencrypted. A refund that was approved after the backup was approved again after `restore accept`.
+
+## Decisions
+
+Only the chosen option of each row was built. The others were rejected on paper.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| S3 client | AWS SDK with the JDK's HTTP client: 10 MB of jars, and every usual source of credentials | Its default Apache and Netty clients, which add jars and a second Netty. MinIO's client, which needs OkHttp and Kotlin |
+| Encryption | Tink's streaming AES-GCM-HKDF, 3 MB | The server's own encryption, which gives the key to the store and does nothing for a directory |
+| Who uploads | One process beside the cluster | The owners. Every node would need the store's credentials and the key, and a cut one object per partition plus a manifest, so two writes in series |
+| Source of entries | Any replica's log, by index | A buffer in the source, as for a backup: a restart of either end would then need a new base |
+| The cut | Barriers by kind of command, as for a backup | Logged `CUT` markers that deltas carry. They change the data path, and are needed only once a decision reads a secondary key |
+| Order of writers | A conditional write of the next number | A head object with `If-Match`, which costs a second write per cut. A lease, whose safety rests on time |
+| Progress | A logged command per partition and second | A message to each replica, which a restart forgets: the lag would then raise no alarm, and the log would not be kept |
+
+Claims are never deleted. The first design pruned them, and so a follower that was paused for longer than the retention would have found its number free, and gone on after a fence.
+
+The lock of a bucket is a lease. It guards no cut, only a prune against a concurrent backup. A pruner that is paused between its renewal and its deletion can still delete one file that a later backup has just reused; `backup verify` reports that.
+
+## What real servers showed
+
+- A failed upload left the node's download open for 10 minutes, and the fifth attempt was then refused as a conflict, without end. The command now releases the files.
+- SeaweedFS can close the connection on a failed condition before it has read the body, so the 412 is lost. After any failure, the writer now reads the object.
+- SeaweedFS polls a contended key's lock once per second: five keys with eight writers each took 80 s. Without contention, a conditional write takes milliseconds.
+- The SDK's paginator ends at a page without a token even if the page says that it is truncated. A prune would then miss catalogs and delete their files, so the listing is paged here.

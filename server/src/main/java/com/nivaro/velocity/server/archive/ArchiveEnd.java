@@ -1,0 +1,34 @@
+package com.nivaro.velocity.server.archive;
+
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.frame.ArchiveReport;
+import com.nivaro.velocity.storage.archive.ArchiveClaims;
+import com.nivaro.velocity.storage.archive.ArchiveLog;
+import com.nivaro.velocity.storage.backup.ObjectStore;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** {@code velocity backup unfollow}. */
+public final class ArchiveEnd {
+    private ArchiveEnd() {}
+
+    /**
+     * Makes the cluster forget its archive. The end is first written to {@code store}, so that no restore takes its last
+     * cut for complete. Null skips that, for an archive that is lost or has been fenced.
+     */
+    public static void endArchive(VelocityClient client, @Nullable ObjectStore store) throws IOException {
+        var reader = new ClusterReader(client);
+        ArchiveClaims.Cluster cluster = reader.readStart().cluster();
+        if (store != null) {
+            new ArchiveLog(store).claimLog(newest -> {
+                if (newest == null) {
+                    throw new IOException(store.formatLocation("") + " holds no archive");
+                }
+                return ArchiveClaims.createEnd(newest, cluster);
+            });
+        }
+        if (cluster.archiveId() != 0) {
+            reader.sendReports(_ -> ArchiveReport.createEnd(cluster.archiveId()));
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package com.nivaro.velocity.server.archive;
+
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.protocol.MonotonicClock;
+import com.nivaro.velocity.server.backup.BackupRun;
+import com.nivaro.velocity.server.backup.BackupSettings;
+import com.nivaro.velocity.storage.archive.ArchiveHeader;
+import com.nivaro.velocity.storage.archive.ArchiveHeader.Base;
+import com.nivaro.velocity.storage.archive.ArchiveLog;
+import com.nivaro.velocity.storage.archive.ArchivePruning;
+import com.nivaro.velocity.storage.backup.BackupCatalog;
+import com.nivaro.velocity.storage.backup.BackupTarget;
+import java.io.IOException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Takes the backups that an archive's log continues, and prunes the archive after each, on a thread of its own. Thread-safe. */
+final class BaseBackups implements AutoCloseable {
+    /** Bounds the number of objects that a restore reads, and the delay of pruning. */
+    private static final Duration MAX_INTERVAL = Duration.ofMinutes(15);
+
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
+
+    private final VelocityClient client;
+    private final BackupTarget target;
+    private final ArchiveFollower.Options options;
+    private @Nullable Thread thread;
+    private @Nullable Base base;
+
+    /** Counts the gaps, because a backup that has started before one is no base. */
+    private int gapCount;
+
+    private long logBytes;
+    private long baseLogBytes;
+    private long nextAttemptNanos = MonotonicClock.nanoTime();
+
+    BaseBackups(VelocityClient client, BackupTarget target, ArchiveFollower.Options options) {
+        this.client = client;
+        this.target = target;
+        this.options = options;
+    }
+
+    /** Returns the newest complete base since the last gap. */
+    synchronized @Nullable Base findBase() {
+        return base;
+    }
+
+    /** Continues from {@code newBase}, which {@code newLogBytes} of log follow. Null stands for a gap. */
+    synchronized void restartAt(@Nullable Base newBase, long newLogBytes) {
+        base = newBase;
+        baseLogBytes = logBytes - newLogBytes;
+        gapCount++;
+    }
+
+    /** Counts the object that has just been written, and starts a backup if one is due. */
+    synchronized void recordObject(ArchiveHeader header, long byteCount, long schemaRevision) {
+        logBytes += byteCount;
+        boolean isDue = base == null
+                || logBytes - baseLogBytes >= options.maxLogBytes()
+                || header.latestCut().timeMillis() - base.timeMillis() >= MAX_INTERVAL.toMillis()
+                // Each cut holds the schemas until a base has them.
+                || schemaRevision > base.schemaRevision();
+        if (isDue && (thread == null || !thread.isAlive()) && MonotonicClock.nanoTime() >= nextAttemptNanos) {
+            int startGapCount = gapCount;
+            long startLogBytes = logBytes;
+            boolean hasBase = base != null;
+            thread = Thread.ofPlatform().name("archive-base").start(() -> takeBase(header, hasBase, startGapCount, startLogBytes));
+        }
+    }
+
+    @Override
+    public void close() {
+        Thread running;
+        synchronized (this) {
+            running = thread;
+        }
+        if (running != null) {
+            running.interrupt();
+            try {
+                running.join();
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+
+    /** The backup's own entries reach past those of {@code last}, so the next object continues them. */
+    private void takeBase(ArchiveHeader last, boolean hasBase, int startGapCount, long startLogBytes) {
+        try (var _ = target.lockTarget()) {
+            if (!hasBase) {
+                // No cut will use the entries since the last one.
+                new ArchiveLog(target.getStore()).deleteObjects(last.latestCut().sequence() + 1, last.sequence());
+            }
+            BackupRun.Result result = new BackupRun(client, target, options.backup()).takeBase();
+            BackupCatalog catalog = target.readCatalog(result.backup().id());
+            long revision = Schema.parseHistory(BackupSettings.decode(catalog.settings()).schemas()).getRevision();
+            long timeMillis = catalog.cutTime().toEpochMilli();
+            synchronized (this) {
+                if (gapCount == startGapCount) {
+                    base = new Base(catalog.getId(), last.sequence() + 1, revision, timeMillis);
+                    baseLogBytes = startLogBytes;
+                }
+            }
+            options.reportProgress("base id=%s is complete: copied %s of %s MiB"
+                    .formatted(catalog.getId(), result.copiedBytes() >> 20, catalog.getByteCount() >> 20));
+            ArchivePruning.pruneArchive(target, timeMillis - options.retention().toMillis());
+        } catch (IOException | RuntimeException failure) {
+            options.reportProgress("retrying the base or the pruning: " + failure.getMessage());
+            synchronized (this) {
+                nextAttemptNanos = MonotonicClock.nanoTime() + RETRY_DELAY.toNanos();
+            }
+        } catch (InterruptedException _) {
+            // The follower is ending.
+        }
+    }
+}

@@ -1,0 +1,142 @@
+package com.nivaro.velocity.server.archive;
+
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.Timelines;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.frame.LogPage;
+import com.nivaro.velocity.protocol.frame.LogRequest;
+import com.nivaro.velocity.raft.log.LogPosition;
+import com.nivaro.velocity.storage.archive.LogSection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one partition's log from any of its replicas, and holds the entries until they are archived. One thread uses it at a time. */
+final class PartitionReader {
+    /** Doubles while no replica answers, so that a paused one is left soon, and slow ones still serve. */
+    private static final Duration MIN_TIMEOUT = Duration.ofMillis(400);
+
+    private static final int MAX_TIMEOUT_EXPONENT = 4;
+
+    /** No replica can continue the entries that have been read. */
+    static final class GapException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        GapException(String message) {
+            super(message);
+        }
+    }
+
+    private final VelocityClient client;
+    private final int partition;
+    private final long maxBufferedBytes;
+    private List<LogSection> sections = new ArrayList<>();
+    private long bufferedBytes;
+    private LogPosition end = LogPosition.START;
+    private int zoneIndex;
+    private int failureCount;
+
+    PartitionReader(VelocityClient client, int partition, long maxBufferedBytes) {
+        this.client = client;
+        this.partition = partition;
+        this.maxBufferedBytes = maxBufferedBytes;
+        zoneIndex = partition % ClusterLayout.ZONE_COUNT;
+    }
+
+    LogPosition getEnd() {
+        return end;
+    }
+
+    boolean isFull() {
+        return bufferedBytes >= maxBufferedBytes;
+    }
+
+    /** Discards the buffered entries, and continues after {@code position}. */
+    void restartAt(LogPosition position) {
+        takeSections();
+        end = position;
+    }
+
+    List<LogSection> takeSections() {
+        List<LogSection> taken = sections;
+        sections = new ArrayList<>();
+        bufferedBytes = 0;
+        return taken;
+    }
+
+    /** Returns the applied position of a current replica, and reads no entry. */
+    LogPage readStart() {
+        return readFromAnyReplica(true);
+    }
+
+    /**
+     * Returns a replica's state after a freshness round. The entries are read through its applied index, unless the buffer fills first.
+     *
+     * @throws VelocityException if no replica answers
+     */
+    LogPage.Replica readBarrier() {
+        return readFromAnyReplica(false).replica();
+    }
+
+    private LogPage readFromAnyReplica(boolean isStart) {
+        VelocityException failure = new VelocityException(ErrorCode.NO_QUORUM, "no replica has the next entry");
+        int missingCount = 0;
+        for (int count = 0; count < ClusterLayout.ZONE_COUNT; count++) {
+            NodeAddress node = client.getLayout().getReplicas(partition).get(zoneIndex);
+            try {
+                LogPage page = isStart ? requestPage(node, LogRequest.START) : readPages(node);
+                if (page != null) {
+                    failureCount = 0;
+                    return page;
+                }
+                missingCount++;
+            } catch (VelocityException refusal) {
+                failure = refusal;
+            }
+            zoneIndex = (zoneIndex + 1) % ClusterLayout.ZONE_COUNT;
+        }
+        if (missingCount >= ClusterLayout.ZONE_COUNT - 1) {
+            throw new GapException("the replicas of partition=%s no longer have the entries after index=%s".formatted(partition, end.index()));
+        }
+        failureCount++;
+        throw new VelocityException(failure.getCode(), "cannot read the log of partition=%s: %s".formatted(partition, failure.getMessage()));
+    }
+
+    /** Returns the first page, or null if the replica lacks an entry. */
+    private @Nullable LogPage readPages(NodeAddress node) {
+        LogPage first = null;
+        do {
+            LogPage page = requestPage(
+                    node, new LogRequest(first == null ? LogRequest.Mode.BARRIER : LogRequest.Mode.CONTINUE, end.index(), end.epoch()));
+            if (page.status() == LogPage.Status.MISSING) {
+                return null;
+            }
+            // A base that is being taken could have lost entries which this log never gets.
+            if (page.status() == LogPage.Status.DIVERGED
+                    || page.lastEpoch() / Timelines.EPOCHS_PER_TIMELINE != end.epoch() / Timelines.EPOCHS_PER_TIMELINE) {
+                throw new GapException("partition=%s has lost data".formatted(partition));
+            }
+            if (page.lastIndex() > end.index()) {
+                sections.add(new LogSection(partition, end.index(), page.lastIndex(), page.entries()));
+                bufferedBytes += page.entries().length;
+                end = new LogPosition(page.lastIndex(), page.lastEpoch());
+            }
+            first = first == null ? page : first;
+        } while (end.index() < first.replica().appliedIndex() && !isFull());
+        return first;
+    }
+
+    private LogPage requestPage(NodeAddress node, LogRequest request) {
+        Duration timeout = MIN_TIMEOUT.multipliedBy(1L << Math.min(failureCount, MAX_TIMEOUT_EXPONENT));
+        try {
+            return client.readLogAsync(partition, node.id(), request, timeout).join();
+        } catch (CompletionException failure) {
+            throw failure.getCause() instanceof VelocityException refusal ? refusal : failure;
+        }
+    }
+}

@@ -1,0 +1,58 @@
+package com.nivaro.velocity.server.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.server.InProcessCluster;
+import com.nivaro.velocity.server.restore.NodeRestore;
+import com.nivaro.velocity.server.restore.RestoreSelection;
+import com.nivaro.velocity.server.restore.StoredBackups;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Instant;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** A running cluster, and the directory of its archive. */
+final class ArchiveFixture implements AutoCloseable {
+    final Path target;
+    final InProcessCluster cluster;
+    final VelocityClient client;
+
+    private final Path directory;
+
+    ArchiveFixture(Path directory) throws IOException {
+        this.directory = directory;
+        target = directory.resolve("archive");
+        cluster = new InProcessCluster(Files.createDirectory(directory.resolve("source")), "");
+        cluster.startAllNodes();
+        client = cluster.connectClient();
+    }
+
+    NodeRestore openArchive(@Nullable Instant until, RestoreSelection.Fencing fencing) throws IOException {
+        return new StoredBackups(target).openSelection(new RestoreSelection(null, until, fencing));
+    }
+
+    /** Selects the cut twice, as separate machines do. */
+    InProcessCluster restoreCluster(@Nullable Instant until, RestoreSelection.Fencing fencing) throws IOException {
+        NodeRestore restore = openArchive(until, fencing);
+        UUID clusterId = restore.createClusterId();
+        assertThat(openArchive(until, fencing).createClusterId().toString()).endsWith(clusterId.toString().substring(24));
+        Path restoredDirectory = Files.createDirectory(directory.resolve(clusterId.toString()));
+        var restored = new InProcessCluster(restoredDirectory, "", clusterId);
+        Files.copy(directory.resolve("source/secret"), restoredDirectory.resolve("secret"), StandardCopyOption.REPLACE_EXISTING);
+        for (int nodeId : InProcessCluster.NODE_IDS) {
+            restore.restoreNode(restored.loadConfig(nodeId), _ -> {});
+        }
+        restored.startAllNodes();
+        return restored;
+    }
+
+    @Override
+    public void close() throws IOException {
+        client.close();
+        cluster.close();
+    }
+}

@@ -1,0 +1,154 @@
+package com.nivaro.velocity.server.backup;
+
+import static com.nivaro.velocity.server.InProcessCluster.waitUntil;
+import static com.nivaro.velocity.server.backup.PaymentTraffic.STREAM;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.server.InProcessCluster;
+import com.nivaro.velocity.server.archive.ArchiveEnd;
+import com.nivaro.velocity.server.restore.RestoreSelection.Fencing;
+import com.nivaro.velocity.server.restore.StoredBackups;
+import com.nivaro.velocity.storage.archive.ArchiveLog;
+import com.nivaro.velocity.storage.backup.DirectoryStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Set;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A continuous archive of an in-process cluster, in a directory. */
+@Tag("extended")
+final class ArchiveTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void restoresACutFromUnderLoadAfterTheFollowerAndTheStoreAndANodeHaveFailed() throws Exception {
+        try (var fixture = new ArchiveFixture(directory)) {
+            PaymentTraffic traffic = new PaymentTraffic(fixture.client);
+            Set<Integer> requiredRefunds;
+            long cutMillis;
+            try (traffic) {
+                try (var follower = new RunningFollower(fixture.cluster, fixture.target)) {
+                    follower.waitForCut();
+                }
+                // The entries since then must stay in the log although a checkpoint covers them.
+                traffic.waitForRefunds(100);
+                fixture.client.checkpoint();
+                try (var follower = new RunningFollower(fixture.cluster, fixture.target)) {
+                    follower.waitForCut();
+                    follower.setStoreDown(true);
+                    waitUntil("the status reports the lag", () -> isBehind(fixture.client));
+                    traffic.waitForRefunds(100);
+                    follower.setStoreDown(false);
+                    waitUntil("the archive has caught up", () -> !isBehind(fixture.client));
+                    fixture.cluster.stopNode(2);
+                    requiredRefunds = traffic.waitForRefunds(100);
+                    cutMillis = follower.waitForCut();
+                    follower.waitForCut();
+                    assertThat(follower.messages).contains("retrying: the store is down").noneMatch(message -> message.contains("base"));
+                }
+            }
+            fixture.cluster.stopAllNodes();
+
+            Instant until = Instant.ofEpochMilli(cutMillis);
+            assertThat(fixture.openArchive(until, Fencing.NONE).getSummary().cutTime()).isEqualTo(until);
+            assertThat(new StoredBackups(fixture.target).verifyBackups(null).problems()).isEmpty();
+            try (InProcessCluster restored = fixture.restoreCluster(until, Fencing.NONE);
+                    VelocityClient client = restored.connectClient()) {
+                traffic.assertConsistent(client, requiredRefunds);
+                assertThat(isBehind(client)).isFalse();
+            }
+
+            Path object = fixture.target.resolve("log/0000000000000003");
+            Files.delete(object);
+            assertThat(new StoredBackups(fixture.target).verifyBackups(null).problems()).containsExactly(object + " is missing");
+            assertThatThrownBy(() -> fixture.restoreCluster(until, Fencing.NONE)).hasMessage(object + " is missing");
+        }
+    }
+
+    @Test
+    void fencesTheOldClusterAndLetsOnlyTheRestoredOneContinue() throws Exception {
+        try (var fixture = new ArchiveFixture(directory);
+                var follower = new RunningFollower(fixture.cluster, fixture.target)) {
+            fixture.client.append(STREAM, PaymentTraffic.createCharge(1));
+            follower.waitForCut();
+            assertThatThrownBy(() -> fixture.openArchive(null, Fencing.IF_STOPPED)).hasMessageContaining("--fence-running");
+            assertThatThrownBy(() -> new StoredBackups(fixture.target).pruneBackups(1)).hasMessageContaining("is an archive");
+
+            try (InProcessCluster restored = fixture.restoreCluster(null, Fencing.ALWAYS);
+                    VelocityClient client = restored.connectClient()) {
+                assertThat(follower.waitForFailure()).hasMessageContaining("a restore has fenced the archive");
+                assertRefused(fixture.cluster, fixture.target, "has been fenced by a restore");
+                assertRefused(restored, directory.resolve("other"), "the cluster has another archive");
+
+                try (var successor = new RunningFollower(restored, fixture.target)) {
+                    assertThat(client.append(STREAM, PaymentTraffic.createCharge(1)).isDuplicate()).isTrue();
+                    successor.waitForCut();
+                    assertThat(fixture.openArchive(null, Fencing.NONE).getSummary().clusterId())
+                            .isEqualTo(client.getLayout().getClusterId());
+                    assertRefused(fixture.cluster, fixture.target, "belongs to cluster_id");
+
+                    ArchiveEnd.endArchive(client, new DirectoryStore(fixture.target));
+                    assertThat(successor.waitForFailure()).hasMessageContaining("has ended the archive");
+                }
+                try (var moved = new RunningFollower(restored, directory.resolve("other"))) {
+                    moved.waitForCut();
+                }
+            }
+        }
+    }
+
+    @Test
+    void takesANewBaseAfterAGapAndPrunesWhatNoCutNeeds() throws Exception {
+        try (var fixture = new ArchiveFixture(directory)) {
+            long firstCutMillis;
+            try (var follower = new RunningFollower(fixture.cluster, fixture.target)) {
+                firstCutMillis = follower.waitForCut();
+            }
+            PaymentTraffic traffic = new PaymentTraffic(fixture.client);
+            Set<Integer> requiredRefunds;
+            try (traffic) {
+                requiredRefunds = traffic.waitForRefunds(100);
+            }
+            // A replica that has restarted serves no entry of its checkpoint.
+            fixture.client.checkpoint();
+            fixture.cluster.stopAllNodes();
+            fixture.cluster.startAllNodes();
+
+            var log = new ArchiveLog(new DirectoryStore(fixture.target));
+            try (var follower = new RunningFollower(fixture.cluster, fixture.target, Duration.ZERO, 1)) {
+                follower.waitForCut();
+                assertThat(follower.messages).anyMatch(message -> message.contains("no longer have the entries"));
+                waitUntil("the log is pruned", () -> Files.notExists(fixture.target.resolve("log/0000000000000002")));
+            }
+            fixture.cluster.stopAllNodes();
+
+            assertThat(log.listObjects()).containsKey(1L);
+            assertThat(new StoredBackups(fixture.target).listBackups(_ -> {}))
+                    .allMatch(backup -> backup.cutTime().toEpochMilli() > firstCutMillis);
+            assertThatThrownBy(() -> fixture.openArchive(Instant.ofEpochMilli(firstCutMillis), Fencing.ALWAYS))
+                    .hasMessageContaining("holds no cut from until=");
+            try (InProcessCluster restored = fixture.restoreCluster(null, Fencing.ALWAYS);
+                    VelocityClient client = restored.connectClient()) {
+                traffic.assertConsistent(client, requiredRefunds);
+            }
+        }
+    }
+
+    private static boolean isBehind(VelocityClient client) {
+        return client.getStatus().problems().stream().anyMatch(problem -> problem.startsWith("the archive is"));
+    }
+
+    private static void assertRefused(InProcessCluster cluster, Path target, String expectedMessage) throws IOException {
+        try (var follower = new RunningFollower(cluster, target)) {
+            assertThat(follower.waitForFailure()).hasMessageContaining(expectedMessage);
+        }
+    }
+}

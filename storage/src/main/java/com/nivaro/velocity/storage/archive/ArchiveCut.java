@@ -1,0 +1,37 @@
+package com.nivaro.velocity.storage.archive;
+
+import com.nivaro.velocity.processor.BackupEntries;
+import com.nivaro.velocity.protocol.SchemaSource;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.List;
+
+/**
+ * A consistent state that a base and the log through one object restore.
+ *
+ * @param timeMillis every write that was acknowledged before this instant of cluster time is in the cut
+ * @param commandTimeMillis the wall clock of the archiving machine at that instant
+ * @param schemas empty if they are those of the base
+ */
+public record ArchiveCut(
+        long timeMillis, long commandTimeMillis, List<BackupEntries.Bounds> boundsByPartition, List<SchemaSource> schemas) {
+    static ArchiveCut read(ByteReader in) {
+        return new ArchiveCut(
+                in.readVarLong(),
+                in.readVarLong(),
+                in.readList(_ -> new BackupEntries.Bounds(in.readVarLong(), in.readVarLong(), in.readVarLong(), in.readVarLong())),
+                in.readList(SchemaSource::read));
+    }
+
+    void write(ByteWriter out) {
+        out.writeVarLong(timeMillis)
+                .writeVarLong(commandTimeMillis)
+                .writeList(
+                        boundsByPartition,
+                        (bounds, _) -> out.writeVarLong(bounds.trimIndex())
+                                .writeVarLong(bounds.deliveryIndex())
+                                .writeVarLong(bounds.writeIndex())
+                                .writeVarLong(bounds.bindingIndex()))
+                .writeList(schemas, SchemaSource::write);
+    }
+}
