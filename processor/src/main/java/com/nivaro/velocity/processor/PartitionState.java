@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor;
 
+import com.nivaro.velocity.processor.apply.HeldAnswers;
 import com.nivaro.velocity.protocol.frame.ArchiveReport;
 import com.nivaro.velocity.processor.state.ArchiveProgress;
 import com.nivaro.velocity.processor.request.PreparedArchiveReport;
@@ -60,6 +61,7 @@ public final class PartitionState implements AutoCloseable {
     private final PartitionComponents components;
     private final CheckpointMetadata metadata;
     private final EntryApplier applier;
+    private final HeldAnswers heldAnswers;
     private RequestValidator validator;
     private ReadRequests reads;
     private DeltaEstimator deltaEstimator;
@@ -89,7 +91,8 @@ public final class PartitionState implements AutoCloseable {
         deltaEstimator = new DeltaEstimator(getSchema());
         featureParser = new FeatureRequestParser(getSchema());
         StreamAppliers streams = new StreamAppliers(components);
-        applier = new EntryApplier(components, streams, CommandHandlers.createHandlers(components, streams));
+        heldAnswers = new HeldAnswers(components.archivedDecisions());
+        applier = new EntryApplier(components, streams, CommandHandlers.createHandlers(components, streams, heldAnswers));
     }
 
     /** Returns the scans of the checkpoint's events that restore the windows which have no inputs. */
@@ -112,9 +115,6 @@ public final class PartitionState implements AutoCloseable {
      * @throws MalformedDataException if it violates the encoding
      */
     public PreparedWrite prepareWrite(FrameType type, ByteReader body) {
-        if (type == FrameType.BIND || type.isDecision()) {
-            components.restoreGuard().requireAcceptance();
-        }
         return switch (type) {
             case APPEND -> validator.prepareAppend(body);
             case APPEND_WITH_OUTCOME -> validator.prepareAppendWithOutcome(body);
@@ -229,7 +229,7 @@ public final class PartitionState implements AutoCloseable {
 
     /** Returns whether a decision is refused at {@code timeMillis}, because it reads an incomplete aggregate. */
     public boolean refusesAnyDecision(long timeMillis) {
-        return new DecisionAvailability(components.windows()).refusesAnyDecision(timeMillis);
+        return new DecisionAvailability(components).refusesAnyDecision(timeMillis);
     }
 
     /** Returns the start of the lost interval of the last restore, or 0 if there was none. */
@@ -276,7 +276,10 @@ public final class PartitionState implements AutoCloseable {
 
     /** Returns a message while a restore from backup waits for an operator's acceptance, and null otherwise. */
     public @Nullable String findRestoreProblem() {
-        return components.restoreGuard().findProblem();
+        String problem = components.restoreGuard().findProblem();
+        return problem != null && components.archivedDecisions().hasResumedDecisions()
+                ? problem + "; the archived decisions that have lost no input have resumed"
+                : problem;
     }
 
     /** Returns whether events expire, so that log time and checkpoints must advance without traffic too. */
@@ -295,6 +298,15 @@ public final class PartitionState implements AutoCloseable {
 
     public ArchiveProgress getArchive() {
         return components.archive();
+    }
+
+    /** Returns whether an outcome or a change of the schema waits for the archive's next cut. */
+    public boolean needsArchiveCut() {
+        return components.archivedDecisions().needsCut();
+    }
+
+    public HeldAnswers getHeldAnswers() {
+        return heldAnswers;
     }
 
     public Outbox getOutbox() {

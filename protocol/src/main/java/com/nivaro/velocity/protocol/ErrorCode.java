@@ -37,6 +37,8 @@ public enum ErrorCode {
     OUTCOMES_EXPIRED(53, 410, false),
     /** A decision with {@code if_missing: reject_event} has taken the event's identity. No attempt of the append takes effect. */
     EVENT_REJECTED(54, 422, false),
+    /** The decision needs the archive, which is absent or behind. Nothing was decided. */
+    ARCHIVE_UNAVAILABLE(60, 503, true),
     /** The Java client has been closed. No node sends it. */
     CLIENT_CLOSED(51, 503, false),
     /** The thread in a blocking call of the Java client was interrupted. No node sends it. */
@@ -85,7 +87,7 @@ public enum ErrorCode {
 
     /** Returns whether a client retries within one call, because the cause normally ends within its timeout. */
     public boolean isTransient() {
-        return retryable && this != AGGREGATE_INCOMPLETE;
+        return retryable && this != AGGREGATE_INCOMPLETE && this != ARCHIVE_UNAVAILABLE;
     }
 
     /** Returns whether it proves that no attempt with this payload has taken effect or ever will, also one without an answer. */

@@ -114,7 +114,8 @@ public final class RestoreCommand implements Callable<Integer> {
                 Instant.now().truncatedTo(ChronoUnit.MILLIS),
                 directory == null ? "--servers HOST:PORT" : "--directory " + directory);
         if (restore.hasFence()) {
-            System.err.println("The archive is fenced. Continue it with `velocity backup --follow` on the restored cluster.");
+            System.err.println("The archive is fenced. Continue it with `velocity backup --follow` on the restored cluster."
+ + (restore.resumesDecisions() ? " Archived decisions then resume without `restore accept`." : ""));
         }
         return ExitCode.OK;
     }

@@ -1,5 +1,7 @@
 package com.nivaro.velocity.cli.testing;
 
+import java.util.concurrent.ThreadLocalRandom;
+import com.nivaro.velocity.testkit.faults.ArchiveBenchmark;
 import com.nivaro.velocity.cli.common.ClusterShapeOptions;
 import com.nivaro.velocity.cli.common.TextTable;
 import com.nivaro.velocity.client.VelocityClient;
@@ -72,6 +74,9 @@ public final class BenchmarkCommand implements Callable<Integer> {
     @Mixin
     private FaultOptions faultOptions = new FaultOptions();
 
+    @Mixin
+    private ArchiveOptions archiveOptions = new ArchiveOptions();
+
     @Option(names = "--json", paramLabel = "F", description = "Also write the results to F, one line of JSON per rate.")
     private @Nullable Path jsonFile;
 
@@ -114,6 +119,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException, IOException {
+        boolean destroysAll = archiveOptions.destroysAll();
         FaultBenchmark.Plan faultPlan = faultOptions.createPlan();
         if (faultPlan != null) {
             if (killsZone) {
@@ -169,7 +175,14 @@ public final class BenchmarkCommand implements Callable<Integer> {
                 workloadOptions.addDefault("cluster_is_first_release", "true");
                 workloads = loadWorkloads();
             }
-            try (HostProbe probe = new HostProbe(cluster.getDirectory().resolve("fsync-probe"))) {
+            // The follower inherits these CPUs.
+            toolCpus.getGeneratorCpus().pinCurrentProcess();
+            try (ArchiveBenchmark archive = archiveOptions.startArchive(cluster);
+                    HostProbe probe = new HostProbe(cluster.getDirectory().resolve("fsync-probe"))) {
+                if (archive != null && destroysAll) {
+                    System.out.print(runUntilDestruction(cluster, workloads.getFirst(), archive, toolCpus, allCpus));
+                    return ExitCode.OK;
+                }
                 for (Workload workload : workloads) {
                     // A checkpoint would change the next rate's start or the restart, and needs every node.
                     boolean measuresStorage =
@@ -333,6 +346,20 @@ public final class BenchmarkCommand implements Callable<Integer> {
                     report.toTable(),
                     summary);
             return new Result(measurement, summary);
+        }
+    }
+
+    private String runUntilDestruction(LocalCluster cluster, Workload workload, ArchiveBenchmark archive, ToolCpus toolCpus, CpuSet allCpus)
+            throws InterruptedException, IOException {
+        Path schemaFile = shape.getSettings().schemaFile();
+        toolCpus.otherThreads().pinCurrentProcess();
+        try (LoadRun run = LoadRun.start(workload, cluster.createLoadOptions(System.out).withSenderCpus(toolCpus.senders()))) {
+            run.awaitMeasurementStart();
+            // At a random phase of the archive's interval.
+            Thread.sleep(workload.duration().minusMillis(ThreadLocalRandom.current().nextLong(1000, 2000)));
+            allCpus.pinCurrentProcess();
+            return archive.getMessages()
+                    + archive.destroyAndRestore(run, schemaFile != null && Files.readString(schemaFile).contains("durability: archive"));
         }
     }
 

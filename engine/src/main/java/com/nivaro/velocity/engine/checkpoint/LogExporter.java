@@ -130,6 +130,6 @@ public final class LogExporter {
                 state.getSchema().getRevision(),
                 archive.getArchiveId(),
                 archive.getRestoredFence(),
-                false);
+                state.needsArchiveCut());
     }
 }

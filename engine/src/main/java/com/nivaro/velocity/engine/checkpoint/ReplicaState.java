@@ -151,6 +151,7 @@ public final class ReplicaState implements AutoCloseable {
             checkpointer.setPaused(quarantineReason != null);
             checkpointer.poll(nowNanos);
             backupRecorder.poll(nowNanos);
+            state.getHeldAnswers().expireAnswers(Math.max(state.getLogTime(), context.clock().getTimeMillis()));
         }
         suspectDeltaReporter.poll(nowNanos);
     }
@@ -159,6 +160,7 @@ public final class ReplicaState implements AutoCloseable {
     public void beginRemoval(VelocityException reason) {
         checkpointer.refuseWaiters(reason);
         backupRecorder.abortRecording("it has moved to another node");
+        state.getHeldAnswers().abandonAnswers();
     }
 
     @Override
@@ -173,6 +175,7 @@ public final class ReplicaState implements AutoCloseable {
         if (quarantineReason != null && previousReason == null) {
             listener.onStateUnusable(new VelocityException(ErrorCode.NO_QUORUM, quarantineReason));
             backupRecorder.abortRecording("it is quarantined");
+            state.getHeldAnswers().abandonAnswers();
         } else if (quarantineReason == null && previousReason != null) {
             listener.onStateUsable(nowNanos);
         }
@@ -215,6 +218,7 @@ public final class ReplicaState implements AutoCloseable {
 
     private void startFetch() {
         backupRecorder.abortRecording("it fell behind and copies a checkpoint from a peer");
+        state.getHeldAnswers().abandonAnswers();
         int sourceNodeId = fetchSourceNodeId;
         fetchSourceNodeId = NodeAddress.NO_NODE;
         fetchRunning = true;

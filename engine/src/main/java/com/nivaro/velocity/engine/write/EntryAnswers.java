@@ -81,6 +81,17 @@ public final class EntryAnswers implements AnswerSink {
         }
     }
 
+    @Override
+    public @Nullable AnswerSink detachAnswer() {
+        int index = commandIndex++;
+        if (!hasRequest(index)) {
+            return null;
+        }
+        EntryAnswers detached = new EntryAnswers(1);
+        detached.setRequest(0, createRequest(index));
+        return detached;
+    }
+
     private boolean hasRequest(int index) {
         return index < sessions.length && sessions[index] != null;
     }

@@ -25,6 +25,14 @@ public interface AnswerSink {
 
     void refuse(ErrorCode code, String message);
 
+    /**
+     * Replaces the call of {@link #beginAnswer} for a command whose answer comes later. Returns a sink for that one answer, or null
+     * if no client waits. The default suits a sink of one request.
+     */
+    default @Nullable AnswerSink detachAnswer() {
+        return this;
+    }
+
     /** Lets {@code writer} write one answer, if there is a sink and a client waits. */
     static void writeAnswer(@Nullable AnswerSink sink, Consumer<ByteWriter> writer) {
         ByteWriter answer = sink == null ? null : sink.beginAnswer();

@@ -182,6 +182,12 @@ public final class SchemaEffects {
                 addEffect(null, "new events of %s that name the feature set %s are refused", stream.name(), set.name());
             }
         }
+        for (int id = 0; id < declared.decisions().size(); id++) {
+            if (declared.decisions().get(id).isArchived()
+                    && (id >= stream.decisions().size() || !stream.decisions().get(id).isArchived())) {
+                addEffect(null, "%s.%s is refused unless `velocity backup --follow` runs", stream.name(), declared.decisions().get(id).name());
+            }
+        }
         if (declared.requiredDecisionIndex() != stream.requiredDecisionIndex()
                 && declared.requiredDecisionIndex() != StreamDefinition.NO_DECISION) {
             addEffect(

@@ -4,6 +4,7 @@ import static com.nivaro.velocity.processor.apply.CommandHandler.fromActivation;
 import static com.nivaro.velocity.processor.apply.CommandHandler.fromEffect;
 import static com.nivaro.velocity.processor.apply.CommandHandler.fromFirstPass;
 
+import com.nivaro.velocity.processor.apply.HeldAnswers;
 import com.nivaro.velocity.processor.apply.CommandHandler;
 import com.nivaro.velocity.processor.apply.SchemaApplier;
 import com.nivaro.velocity.processor.apply.StreamAppliers;
@@ -28,22 +29,22 @@ public final class CommandHandlers {
     private final ArchiveHandlers archive;
     private final V010Handlers v010;
 
-    private CommandHandlers(PartitionComponents components, StreamAppliers streams) {
+    private CommandHandlers(PartitionComponents components, StreamAppliers streams, HeldAnswers heldAnswers) {
         this.components = components;
         this.streams = streams;
         progress = components.progress();
         schemas = new SchemaApplier(components);
-        requests = new RequestHandlers(components, streams);
+        requests = new RequestHandlers(components, streams, heldAnswers);
         deltas = new DeltaHandlers(components);
         timelines = new TimelineHandlers(components);
-        archive = new ArchiveHandlers(components);
+        archive = new ArchiveHandlers(components, heldAnswers);
         v010 = new V010Handlers(components, streams);
     }
 
     /** Returns a handler for each type that {@code EntryApplier} does not apply itself. */
     public static Map<CommandType, CommandHandler> createHandlers(
-            PartitionComponents components, StreamAppliers streams) {
-        CommandHandlers factory = new CommandHandlers(components, streams);
+            PartitionComponents components, StreamAppliers streams, HeldAnswers heldAnswers) {
+        CommandHandlers factory = new CommandHandlers(components, streams, heldAnswers);
         Map<CommandType, CommandHandler> handlers = new EnumMap<>(CommandType.class);
         for (CommandType type : CommandType.values()) {
             handlers.computeIfAbsent(type, factory::createHandler);
@@ -74,7 +75,7 @@ public final class CommandHandlers {
 
             case DIGEST -> new DigestHandler(components);
             case ACTIVATE_RULES -> fromActivation(this::activateRules);
-            case SCHEMA -> new SchemaHandler(schemas, streams);
+            case SCHEMA -> new SchemaHandler(schemas, streams, archive);
             case BACKFILL -> fromEffect(schemas::applyBackfill);
 
             case TIME_STEP -> fromEffect(new TimeSteps(components)::applyCommand);

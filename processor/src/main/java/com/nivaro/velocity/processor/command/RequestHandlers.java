@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.command;
 
+import com.nivaro.velocity.processor.apply.HeldAnswers;
 import com.nivaro.velocity.processor.aggregate.WindowOperation;
 import com.nivaro.velocity.processor.apply.AnswerSink;
 import com.nivaro.velocity.processor.apply.StreamAppliers;
@@ -17,7 +18,7 @@ import com.nivaro.velocity.protocol.frame.DecisionAnswer;
 import org.jspecify.annotations.Nullable;
 
 /** The commands that answer a client's write, other than the new events that {@code EntryApplier} applies. */
-record RequestHandlers(PartitionComponents components, StreamAppliers streams) {
+record RequestHandlers(PartitionComponents components, StreamAppliers streams, HeldAnswers heldAnswers) {
     void applyAppendWithOutcome(ByteReader body, @Nullable AnswerSink sink) {
         String reason = body.readString();
         int start = body.getOffset();
@@ -76,11 +77,15 @@ record RequestHandlers(PartitionComponents components, StreamAppliers streams) {
     void applyDecision(ByteReader body, @Nullable AnswerSink sink) {
         DecisionBody decision = DecisionBody.decode(body.readSizedBytes());
         byte[] outcome = streams.getDecisionApplier(decision.streamId()).applyDecision(decision, body);
-        AnswerSink.writeOutcomeAnswer(sink, outcome, false);
+        int streamId = decision.streamId();
+        if (components.getSchema().getStreams().get(streamId).decisions().get(decision.decisionIndex()).isArchived()) {
+            components.archivedDecisions().addOutcome(streamId, components.progress().getOffset(), components.feed().getCount(streamId) - 1);
+        }
+        heldAnswers.answerOutcome(sink, outcome, false, components.progress().getLogTime());
     }
 
     void applyReplayedOutcome(ByteReader body, @Nullable AnswerSink sink) {
-        AnswerSink.writeOutcomeAnswer(sink, body.readBytes(body.getRemaining()), true);
+        heldAnswers.answerOutcome(sink, body.readBytes(body.getRemaining()), true, components.progress().getLogTime());
     }
 
     private void putRecord(ByteReader body) {

@@ -40,6 +40,7 @@ record TimelineHandlers(PartitionComponents components) {
         long offset = body.readCounter();
         PositionStatus status = lineage.getPositionStatus(offset, progress.getOffset() - 1);
         if (status == PositionStatus.LOST) {
+            components.archivedDecisions().forgetRestore();
             components.restoreGuard().recordRollback(lineage.getEpochs().getTimeBefore(offset));
             // A skip keeps new commands from taking the offset, and lets an acceptance cover it.
             if (offset >= progress.getOffset() && offset - progress.getOffset() <= MAX_REPORTED_LEAD) {
@@ -68,6 +69,7 @@ record TimelineHandlers(PartitionComponents components) {
 
     void applyRestoreAcceptance(ByteReader body, @Nullable AnswerSink sink) {
         components.restoreGuard().applyAcceptCommand(body);
+        components.archivedDecisions().forgetRestore();
         components.lineage().acceptLostOffsets(components.progress().getOffset());
         AnswerSink.writeAnswer(sink, components.restoreGuard()::writeAcceptAnswer);
     }

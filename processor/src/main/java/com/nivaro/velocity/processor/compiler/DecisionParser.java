@@ -51,7 +51,7 @@ public final class DecisionParser {
 
     /** {@code previous} is the decision of that name in the previous version of the schema. */
     public DecisionDefinition parseDecision(YamlValue decision, @Nullable DecisionDefinition previous) {
-        decision.requireKnownKeys("target", "parameters", "require", "update", "on_decline", "key", "if_missing");
+        decision.requireKnownKeys("target", "parameters", "require", "update", "on_decline", "key", "if_missing", "durability");
         DecisionTarget target = parseTarget(decision.getMember("target"));
         if (previous != null && previous.target() != target) {
             throw decision.getMember("target")
@@ -98,6 +98,7 @@ public final class DecisionParser {
                 target,
                 keyIndex,
                 parseMissingRule(decision, target),
+                parseDurability(decision, target),
                 parameters,
                 List.copyOf(requirements),
                 Map.copyOf(eventUpdates),
@@ -131,6 +132,21 @@ public final class DecisionParser {
         }
         if (!rule.getText().equals("reject_event")) {
             throw rule.createError("unknown rule '%s'; expected reject_event".formatted(rule.getText()));
+        }
+        return true;
+    }
+
+    /** Returns whether the decision has {@code durability: archive}. */
+    private static boolean parseDurability(YamlValue decision, DecisionTarget target) {
+        YamlValue durability = decision.findMember("durability");
+        if (durability == null || durability.getText().equals("zones")) {
+            return false;
+        }
+        if (!durability.getText().equals("archive")) {
+            throw durability.createError("unknown durability '%s'; expected zones or archive".formatted(durability.getText()));
+        }
+        if (target == DecisionTarget.APPEND) {
+            throw durability.createError("a decision with target: append cannot have it, because no append waits for the archive");
         }
         return true;
     }

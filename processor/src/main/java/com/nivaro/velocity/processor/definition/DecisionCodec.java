@@ -18,12 +18,14 @@ record DecisionCodec(List<FieldDefinition> fields, List<FieldDefinition> stateFi
     private static final int NO_CONDITION_FLAGS = 0;
 
     // From feature level 3: bits in the target's byte. The {@code var} index of a local key follows that byte.
+    private static final int FLAG_ARCHIVED = 0x20;
     private static final int FLAG_HAS_KEY = 0x40;
     private static final int FLAG_REJECTS_MISSING_EVENT = 0x80;
 
     static void writeDecision(DecisionDefinition decision, ByteWriter writer) {
         writer.writeString(decision.name())
                 .writeByte(decision.target().ordinal()
+                        | (decision.isArchived() ? FLAG_ARCHIVED : 0)
                         | (decision.keyIndex() > 0 ? FLAG_HAS_KEY : 0)
                         | (decision.rejectsMissingEvent() ? FLAG_REJECTS_MISSING_EVENT : 0));
         if (decision.keyIndex() > 0) {
@@ -39,12 +41,15 @@ record DecisionCodec(List<FieldDefinition> fields, List<FieldDefinition> stateFi
 
     DecisionDefinition readDecision(ByteReader reader) {
         String name = reader.readString();
-        int header = reader.readByte();
+        int flaggedHeader = reader.readByte();
+        boolean isArchived = (flaggedHeader & FLAG_ARCHIVED) != 0;
+        int header = flaggedHeader & ~FLAG_ARCHIVED;
         boolean hasKey = header == (DecisionTarget.KEY.ordinal() | FLAG_HAS_KEY);
         boolean rejectsMissingEvent = header == (DecisionTarget.EVENT.ordinal() | FLAG_REJECTS_MISSING_EVENT);
         int ordinal = hasKey || rejectsMissingEvent ? header & ~(FLAG_HAS_KEY | FLAG_REJECTS_MISSING_EVENT) : header;
         FieldCodec.requireValid(ordinal < DecisionTarget.values().length, "target code=" + header);
         DecisionTarget target = DecisionTarget.values()[ordinal];
+        FieldCodec.requireValid(!isArchived || target != DecisionTarget.APPEND, "durability of decision " + name);
         KeyDefinition key = hasKey ? FieldCodec.readReference(reader, keys) : keys.getFirst();
         FieldCodec.requireValid(key.isLocal() == hasKey, "key of decision " + name);
         List<FieldDefinition> parameters = FieldCodec.readFields(reader);
@@ -54,6 +59,7 @@ record DecisionCodec(List<FieldDefinition> fields, List<FieldDefinition> stateFi
                 target,
                 key.index(),
                 rejectsMissingEvent,
+                isArchived,
                 parameters,
                 reader.readList(input -> readRequirement(input, members)),
                 readUpdates(reader, fields, members),

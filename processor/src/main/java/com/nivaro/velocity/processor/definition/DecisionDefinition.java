@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  *
  * @param keyIndex the local key that a decision with {@code target: key} acts on, and otherwise 0
  * @param rejectsMissingEvent whether it takes the identity of an absent event, so that no append can store that event
+ * @param isArchived whether it has {@code durability: archive}
  * @param requirements checked in order; the first that is false declines
  * @param eventUpdates on approval, by id of a mutable field
  * @param stateUpdates on approval, by id of a state field
@@ -27,6 +28,7 @@ public record DecisionDefinition(
         DecisionTarget target,
         int keyIndex,
         boolean rejectsMissingEvent,
+        boolean isArchived,
         List<FieldDefinition> parameters,
         List<Requirement> requirements,
         Map<Integer, Expression> eventUpdates,
@@ -78,6 +80,7 @@ public record DecisionDefinition(
                 target,
                 keyIndex,
                 rejectsMissingEvent,
+                isArchived,
                 newParameters,
                 requirements,
                 eventUpdates,
@@ -94,6 +97,7 @@ public record DecisionDefinition(
                 target,
                 keyIndex,
                 rejectsMissingEvent,
+                isArchived,
                 parameters,
                 requirements,
                 eventUpdates,
@@ -115,7 +119,7 @@ public record DecisionDefinition(
 
     public DecisionDefinition toDropped() {
         return new DecisionDefinition(
-                name, target, keyIndex, false, parameters, List.of(), Map.of(), Map.of(), Map.of(), 0, true);
+                name, target, keyIndex, false, false, parameters, List.of(), Map.of(), Map.of(), Map.of(), 0, true);
     }
 
     SchemaDescriptor.Decision toDescriptor() {

@@ -23,6 +23,9 @@ public final class SchemaConstructs {
                 key.aggregates().forEach(aggregate -> addConstructs(aggregate, names));
             }
             for (DecisionDefinition decision : stream.decisions()) {
+                if (decision.isArchived()) {
+                    names.add("durability: archive");
+                }
                 if (decision.rejectsMissingEvent()) {
                     names.add("if_missing");
                 }

@@ -1,5 +1,8 @@
 package com.nivaro.velocity.processor.request;
 
+import org.jspecify.annotations.Nullable;
+import com.nivaro.velocity.processor.state.ArchiveProgress;
+import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.definition.DecisionDefinition;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
@@ -13,14 +16,17 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Refuses a decision that has been dropped or reads an incomplete aggregate. The refusal is no outcome, so the request
+ * Refuses a decision that has been dropped, reads an incomplete aggregate or lacks the archive. The refusal is no outcome, so the request
  * can be sent again later. The check follows deduplication, so a stored outcome always replays.
  */
-public record DecisionAvailability(PartitionWindows windows) {
+public record DecisionAvailability(PartitionComponents components) {
+    /** Bounds the outcomes that wait for the archive, which every checkpoint lists. */
+    private static final int MAX_WAITING_COUNT = 16_384;
+
     /** Writes the refusal as a command and returns true, unless the decision can run at {@code timeMillis} and later. */
     boolean tryWriteRefusal(StreamDefinition stream, int decisionIndex, long timeMillis, ByteWriter entry) {
         DecisionDefinition decision = stream.decisions().get(decisionIndex);
-        Schema schema = windows.getSchema();
+        Schema schema = components.getSchema();
         if (decision.isDropped()
                 && !schema.getDeclaredStreams()
                         .get(stream.id())
@@ -41,6 +47,11 @@ public record DecisionAvailability(PartitionWindows windows) {
                     entry);
             return true;
         }
+        String archiveProblem = findArchiveProblem(stream, decisionIndex, timeMillis);
+        if (archiveProblem != null) {
+            CommandType.writeRefusal(ErrorCode.ARCHIVE_UNAVAILABLE, "decision %s %s".formatted(decision.name(), archiveProblem), entry);
+            return true;
+        }
         List<String> readNames = listIncompleteInputs(stream, decision, timeMillis);
         if (!readNames.isEmpty()) {
             CommandType.writeRefusal(
@@ -54,11 +65,27 @@ public record DecisionAvailability(PartitionWindows windows) {
 
     /** Returns whether some decision that serves is refused at {@code timeMillis}, because it reads an incomplete aggregate. */
     public boolean refusesAnyDecision(long timeMillis) {
-        return windows.getSchema().getStreams().stream()
+        return components.getSchema().getStreams().stream()
                 .anyMatch(stream -> stream.decisions().stream()
                         .anyMatch(decision -> !decision.isDropped()
                                 && !listIncompleteInputs(stream, decision, timeMillis)
                                         .isEmpty()));
+    }
+
+    private @Nullable String findArchiveProblem(StreamDefinition stream, int decisionIndex, long timeMillis) {
+        if (!stream.decisions().get(decisionIndex).isArchived()) {
+            return components.archivedDecisions().changesFormerInput(stream, decisionIndex)
+                    ? "changes what an archived decision has relied on, and so waits until the archive holds the new schema"
+                    : null;
+        }
+        ArchiveProgress archive = components.archive();
+        if (archive.getArchiveId() == 0) {
+            return "has durability: archive, but the cluster has no archive; run `velocity backup --follow`";
+        }
+        return archive.computeLagMillis(timeMillis) > archive.getMaxLagMillis()
+                        || components.archivedDecisions().getWaitingCount() >= MAX_WAITING_COUNT
+                ? "has durability: archive, and the archive is %s ms behind".formatted(archive.computeLagMillis(timeMillis))
+                : null;
     }
 
     private List<String> listIncompleteInputs(StreamDefinition stream, DecisionDefinition decision, long timeMillis) {
@@ -67,7 +94,7 @@ public record DecisionAvailability(PartitionWindows windows) {
             KeyDefinition key = stream.keys().get(keyIndex);
             List<SchemaProgress.IncompleteAggregate> incomplete = key.isSecondary()
                     ? List.of()
-                    : windows.getWindows(stream.id(), keyIndex).listIncompleteAggregates(timeMillis);
+                    : components.windows().getWindows(stream.id(), keyIndex).listIncompleteAggregates(timeMillis);
             if (!incomplete.isEmpty()) {
                 names = Stream.concat(
                                 names.stream(),

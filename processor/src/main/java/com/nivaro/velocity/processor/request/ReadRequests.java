@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.request;
 
+import com.nivaro.velocity.processor.state.ArchivedDecisions;
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
@@ -155,10 +156,11 @@ public final class ReadRequests {
                 components, RecordKeys.createBindingKey(body.getArray(), keyOffset, body.getOffset() - keyOffset));
     }
 
-    private static PreparedRead prepareOutcomeRead(ByteReader body) {
+    private PreparedRead prepareOutcomeRead(ByteReader body) {
         int keyOffset = RequestValidator.validateKey(body, RequestValidator.IDEMPOTENCY_KEY);
         String key = PackedText.read(new ByteReader(body.getArray(), keyOffset, body.getOffset() - keyOffset));
         return new OutcomeRead(
+components.archivedDecisions(),
                 body.hasRemaining() ? body.readVarInt() : null,
                 OutcomeKeys.listRecordKeys(key).toArray(byte[][]::new));
     }
@@ -289,7 +291,7 @@ public final class ReadRequests {
     }
 
     /** Finds no outcome of another stream than a given {@code streamId}, because the caller may have no role on it. */
-    private record OutcomeRead(@Nullable Integer streamId, byte[][] keys) implements PreparedRead {
+    private record OutcomeRead(ArchivedDecisions archivedDecisions, @Nullable Integer streamId, byte[][] keys) implements PreparedRead {
         @Override
         public byte[][] getRecordKeys() {
             return keys;
@@ -301,13 +303,25 @@ public final class ReadRequests {
         }
 
         @Override
+        public @Nullable VelocityException findRefusal(byte[] @Nullable [] stored, long asOf) {
+            byte[] value = findOutcome(stored);
+            return value != null && archivedDecisions.isWaiting(OutcomeRecord.getOffset(value))
+                    ? new VelocityException(ErrorCode.POSITION_NOT_REACHED, "the archive does not hold the outcome yet")
+                    : null;
+        }
+
+        @Override
         public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
-            byte[] value = OutcomeKeys.findOutcome(stored);
-            if (value != null && (streamId == null || OutcomeRecord.getStreamId(value) == streamId)) {
-                OutcomeRecord.writeOutcome(value, answer.writeBoolean(true));
-            } else {
-                answer.writeBoolean(false);
+            byte[] value = findOutcome(stored);
+            answer.writeBoolean(value != null);
+            if (value != null) {
+                OutcomeRecord.writeOutcome(value, answer);
             }
+        }
+
+        private byte @Nullable [] findOutcome(byte[] @Nullable [] stored) {
+            byte[] value = OutcomeKeys.findOutcome(stored);
+            return value != null && (streamId == null || OutcomeRecord.getStreamId(value) == streamId) ? value : null;
         }
     }
 

@@ -49,7 +49,7 @@ public final class RequestValidator {
         this.partition = partition;
         this.partitionCount = partitionCount;
         streams = components.getSchema().getStreams();
-        availability = new DecisionAvailability(components.windows());
+        availability = new DecisionAvailability(components);
         stateFinders = streams.stream()
                 .map(stream -> stream.decisions().stream()
                         .map(decision -> new StateRecords.Finder(stream, decision))
@@ -238,6 +238,9 @@ public final class RequestValidator {
     /** Both steps of a decision validate all of it, so an invalid request binds no idempotency key. */
     private DecisionBody readDecisionBody(ByteReader reader) {
         DecisionBody body = DecisionBody.decode(reader.readBytes(reader.getRemaining()));
+        if (!isResumed(body)) {
+            components.restoreGuard().requireAcceptance();
+        }
         StreamDefinition stream = getStream(body.streamId());
         DecisionDefinition decision = getDecision(stream, body.decisionIndex());
         if (decision.target() == DecisionTarget.APPEND) {
@@ -266,6 +269,13 @@ public final class RequestValidator {
                 .get(body.decisionIndex())
                 .validateFields(openPart(body, body.parametersOffset()));
         return body;
+    }
+
+    /** An unknown id can be of a schema version that the restore has lost. */
+    private boolean isResumed(DecisionBody body) {
+        return body.streamId() < streams.size()
+                && body.decisionIndex() < streams.get(body.streamId()).decisions().size()
+                && components.archivedDecisions().isResumed(streams.get(body.streamId()), body.decisionIndex());
     }
 
     private ByteReader openPart(DecisionBody body, int offset) {

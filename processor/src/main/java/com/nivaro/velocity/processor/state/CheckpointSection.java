@@ -32,6 +32,10 @@ public record CheckpointSection(
                     (components, section) -> components.archive().writeCheckpoint(section),
                     (components, section) -> components.archive().restoreCheckpoint(section)),
             new CheckpointSection(
+                    31,
+                    (components, section) -> components.archivedDecisions().writeCheckpoint(section),
+                    (components, section) -> components.archivedDecisions().restoreCheckpoint(section)),
+            new CheckpointSection(
                     3,
                     (components, section) -> components.windows().getSnapshots().writeCheckpoint(section),
                     (components, section) -> components.windows().getSnapshots().restoreCheckpoint(section)));

@@ -21,6 +21,7 @@ public record PartitionComponents(
         KeyStateUpdates stateUpdates,
         RestoreGuard restoreGuard,
         ArchiveProgress archive,
+        ArchivedDecisions archivedDecisions,
         PartitionLineage lineage)
         implements AutoCloseable {
 
@@ -49,6 +50,7 @@ public record PartitionComponents(
                 new KeyStateUpdates(),
                 new RestoreGuard(),
 new ArchiveProgress(),
+new ArchivedDecisions(),
                 lineage);
     }
 

@@ -73,6 +73,11 @@ public final class RestoreGuard {
         return lostSinceMillis;
     }
 
+    /** Returns whether the replicated state waits for an acceptance. */
+    public boolean isPending() {
+        return isPending || isRollbackPending;
+    }
+
     /** Returns why decisions are refused, or null if they are not. */
     public @Nullable String findProblem() {
         if (isRollbackPending) {

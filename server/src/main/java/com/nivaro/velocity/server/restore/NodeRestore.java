@@ -1,5 +1,7 @@
 package com.nivaro.velocity.server.restore;
 
+import com.nivaro.velocity.processor.definition.DecisionInput;
+import com.nivaro.velocity.storage.archive.ArchiveHeader;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.Set;
@@ -131,6 +133,14 @@ public final class NodeRestore {
     /** Returns whether the new cluster must continue the archive that it is restored from. */
     public boolean hasFence() {
         return point.fence() != null;
+    }
+
+    /** Returns whether decisions with {@code durability: archive} can resume without an acceptance, once the archive is continued. */
+    public boolean resumesDecisions() {
+        return point.fence() != null
+                && point.fence().body() instanceof ArchiveHeader.Fence fence
+                && fence.resumesDecisions()
+                && !DecisionInput.listProtected(schema.getStreams()).isEmpty();
     }
 
     public BackupSummary getSummary() {

@@ -21,6 +21,7 @@ record KeptOutcomeSession(ClientConnection connection, Position keptPosition) im
             ErrorCode.IDENTITY_CONFLICT.getWireCode(),
             ErrorCode.UNKNOWN_DECISION.getWireCode(),
             ErrorCode.AGGREGATE_INCOMPLETE.getWireCode(),
+            ErrorCode.ARCHIVE_UNAVAILABLE.getWireCode(),
             ErrorCode.INVALID_INPUT.getWireCode(),
             ErrorCode.RESTORE_NOT_ACCEPTED.getWireCode());
 

@@ -699,7 +699,7 @@ components:
             detail: {type: string}
             code:
               enum: [invalid_input, invalid_token, incompatible, unauthenticated, forbidden, unknown_stream, unknown_key_name,
-                unknown_decision, not_found, method_not_allowed, restore_not_accepted, aggregate_incomplete, too_large,
+                unknown_decision, not_found, method_not_allowed, restore_not_accepted, aggregate_incomplete, archive_unavailable, too_large,
                 identity_conflict, event_rejected, overloaded, internal_error, not_owner, wrong_shard, no_quorum, position_not_reached,
                 outcome_unknown, outcomes_expired]
             retryable: {type: boolean, description: Whether the same request can succeed later.}

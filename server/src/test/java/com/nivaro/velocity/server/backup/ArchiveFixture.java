@@ -2,6 +2,10 @@ package com.nivaro.velocity.server.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.Set;
+import com.nivaro.velocity.protocol.SchemaSource;
+import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.restore.NodeRestore;
@@ -29,6 +33,17 @@ final class ArchiveFixture implements AutoCloseable {
         cluster = new InProcessCluster(Files.createDirectory(directory.resolve("source")), "");
         cluster.startAllNodes();
         client = cluster.connectClient();
+    }
+
+    /** Gives every decision {@code durability: archive}, and returns once all partitions have that schema. */
+    void archiveAllDecisions() {
+        String text = client.getMetadata().schemas().getLast().text().replaceAll("( +)target: event.*", "$1target: event\n$1durability: archive");
+        client.submitMetadataCommand(new MetadataCommand.ApplySchema(1, "schema", new SchemaSource(text, false), Set.of()), false);
+        for (int partition = 0; partition < client.getLayout().getPartitionCount(); partition++) {
+            int changedPartition = partition;
+            InProcessCluster.waitUntil(
+                    "the partition has the schema", () -> client.readSchemaRevisionAsync(changedPartition, 1, Duration.ofMinutes(1)).join() > 1);
+        }
     }
 
     NodeRestore openArchive(@Nullable Instant until, RestoreSelection.Fencing fencing) throws IOException {

@@ -123,10 +123,10 @@ final class ArchiveTest {
             fixture.cluster.startAllNodes();
 
             var log = new ArchiveLog(new DirectoryStore(fixture.target));
-            try (var follower = new RunningFollower(fixture.cluster, fixture.target, Duration.ZERO, 1)) {
+            try (var follower = new RunningFollower(fixture.cluster, fixture.target, Duration.ZERO, Duration.ofMinutes(1), 1)) {
                 follower.waitForCut();
                 assertThat(follower.messages).anyMatch(message -> message.contains("no longer have the entries"));
-                waitUntil("the log is pruned", () -> Files.notExists(fixture.target.resolve("log/0000000000000002")));
+                waitUntil("the first base's log is pruned", () -> Files.notExists(fixture.target.resolve("log/0000000000000003")));
             }
             fixture.cluster.stopAllNodes();
 

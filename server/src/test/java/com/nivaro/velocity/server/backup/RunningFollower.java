@@ -22,8 +22,6 @@ import java.util.concurrent.TimeUnit;
 
 /** An {@link ArchiveFollower} on a thread, whose directory a test can make unreachable. */
 final class RunningFollower implements AutoCloseable {
-    static final Duration MAX_LAG = Duration.ofSeconds(3);
-
     final List<String> messages = new CopyOnWriteArrayList<>();
 
     private final ArchiveLog log;
@@ -33,13 +31,17 @@ final class RunningFollower implements AutoCloseable {
     private volatile boolean isStoreDown;
 
     RunningFollower(InProcessCluster cluster, Path target) {
-        this(cluster, target, Duration.ofHours(1), Long.MAX_VALUE);
+        this(cluster, target, Duration.ofSeconds(3));
     }
 
-    RunningFollower(InProcessCluster cluster, Path target, Duration retention, long maxLogBytes) {
+    RunningFollower(InProcessCluster cluster, Path target, Duration maxLag) {
+        this(cluster, target, Duration.ofHours(1), maxLag, Long.MAX_VALUE);
+    }
+
+    RunningFollower(InProcessCluster cluster, Path target, Duration retention, Duration maxLag, long maxLogBytes) {
         log = new ArchiveLog(new DirectoryStore(target));
         client = cluster.connectClient();
-        var options = new ArchiveFollower.Options(new BackupRun.Options(null, 1L << 40, messages::add), retention, MAX_LAG, maxLogBytes);
+        var options = new ArchiveFollower.Options(new BackupRun.Options(null, 1L << 40, messages::add), retention, maxLag, maxLogBytes);
         var follower = new ArchiveFollower(client, new BackupTarget(createUnreliableStore()), options);
         thread = Thread.ofPlatform().start(() -> {
             try {

@@ -74,6 +74,10 @@ final class OperatorCommand implements AutoCloseable {
         return JsonMapper.shared().readTree(readFile(outputFile));
     }
 
+    String getErrorOutput() {
+        return readFile(errorFile);
+    }
+
     /** Returns the last line of standard error, which has the error code of a failed command. */
     String getLastErrorLine() {
         return readFile(errorFile).strip().lines().reduce("", (_, line) -> line);

@@ -21,12 +21,14 @@ import java.util.stream.IntStream;
 /** Audits a cluster that has kept a run's history up to a cut. The run may continue on another cluster. */
 public final class CutAudit implements AutoCloseable {
     private final ClientPool clients;
+    private final RefundTable sourceRefunds;
     private final RunContext context;
     private final AuditSender sender;
     private final HistoryPrefix prefix;
 
     CutAudit(RunContext source, HistoryCut cut, ClientPool clients) {
         this.clients = clients;
+        sourceRefunds = source.history().getRefunds();
         context = source.withEmptyHistory();
 
         sender = new AuditSender(context, clients);
@@ -70,6 +72,12 @@ public final class CutAudit implements AutoCloseable {
         KeptAggregateRead.checkVerifiedKeys(context, sender);
         requireNoViolation();
         return events.streamRows().filter(events::isAcknowledged).count();
+    }
+
+    /** Follows {@link #checkKeptWrites}, and returns how many acknowledged refunds the cluster lacks. */
+    public long countLostRefunds() {
+        RefundTable kept = context.history().getRefunds();
+        return kept.streamRows().filter(row -> sourceRefunds.isAcknowledged(row) && !kept.isAcknowledged(row)).count();
     }
 
     /**
