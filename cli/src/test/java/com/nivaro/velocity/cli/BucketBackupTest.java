@@ -3,6 +3,11 @@ package com.nivaro.velocity.cli;
 import static com.nivaro.velocity.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Collectors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import com.nivaro.velocity.testkit.cluster.Installation;
 import com.nivaro.velocity.objectstore.FaultyProxy;
 import com.nivaro.velocity.objectstore.SeaweedServer;
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
@@ -24,7 +29,7 @@ final class BucketBackupTest {
     Path directory;
 
     @Test
-    void restoresAnIncrementalBackupThatAFullStoreHasInterrupted() throws IOException, InterruptedException {
+    void backsUpThroughAFullStoreAndRestoresTheArchiveOfAKilledFollower() throws IOException, InterruptedException {
         Path source = directory.resolve("source");
         Path restored = directory.resolve("restored");
         Path key =
@@ -57,6 +62,11 @@ final class BucketBackupTest {
             JsonNode second = runCommand("backup" + target, source).getJson();
             assertThat(second.get("copied_bytes").asLong())
                     .isLessThan(second.get("bytes").asLong());
+            String archive = target.replace("cluster/a", "cluster/archive");
+            followUntilCutAndKill(archive, source);
+            runCommand("append transactions --id t3 card=c1 merchant=m1 amount=1", source).getOutput();
+            assertThat(followUntilCutAndKill(archive, source)).doesNotContain("base");
+            assertThat(runCommand("backup" + archive, source).getError()).contains("is an archive");
             runCommand("cluster stop", source).getOutput();
             assertThat(runCommand("backup prune --keep 1 --json" + location, "--key-file", key)
                             .getJson()
@@ -67,15 +77,32 @@ final class BucketBackupTest {
 
             String restore = "restore --shards 1 --secret-file " + new LocalSecrets(source).getSecretFile();
             assertThat(runCommand(restore + location, restored).getError()).contains("is encrypted");
-            runCommand(restore + target, restored).getOutput();
+            runCommand(restore + archive, restored).getOutput();
             assertThat(runCommand("get --json transactions merchant m1", restored)
                             .getJson()
                             .at("/aggregates/count_5m")
                             .asInt())
-                    .isEqualTo(2);
+                    .isEqualTo(3);
+            runCommand("backup unfollow" + archive, restored).getOutput();
         } finally {
             new LocalCluster(source).deleteCluster();
             new LocalCluster(restored).deleteCluster();
+        }
+    }
+
+    /** Returns what {@code backup --follow} has printed before its first cut. */
+    private static String followUntilCutAndKill(String archive, Path cluster) throws IOException, InterruptedException {
+        var builder = new ProcessBuilder(Installation.findInstallation()
+                .createToolCommand(List.of("backup --follow --directory %s%s".formatted(cluster, archive).split(" "))));
+        SeaweedServer.setEnvironment(builder.environment());
+        Process follower = builder.redirectErrorStream(true).start();
+        CompletableFuture.delayedExecutor(2, TimeUnit.MINUTES).execute(follower::destroyForcibly);
+        try {
+            String output = follower.inputReader().lines().takeWhile(line -> !line.startsWith("following:")).collect(Collectors.joining("\n"));
+            assertThat(follower.isAlive()).as(output).isTrue();
+            return output;
+        } finally {
+            follower.destroyForcibly().waitFor();
         }
     }
 }

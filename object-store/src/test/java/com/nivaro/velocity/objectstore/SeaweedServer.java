@@ -94,6 +94,17 @@ public final class SeaweedServer implements AutoCloseable {
         return endpoint;
     }
 
+    /** Gives a process the server's credentials, and no other source. */
+    public static void setEnvironment(Map<String, String> environment) {
+        environment.keySet().removeIf(name -> name.startsWith("AWS_"));
+        environment.putAll(Map.of(
+                "AWS_ACCESS_KEY_ID", ACCESS_KEY,
+                "AWS_SECRET_ACCESS_KEY", SECRET_KEY,
+                "AWS_EC2_METADATA_DISABLED", "true",
+                "AWS_CONFIG_FILE", "/dev/null",
+                "AWS_SHARED_CREDENTIALS_FILE", "/dev/null"));
+    }
+
     static BucketSettings createSettings(URI endpoint, String secretKey, Duration timeout) {
         return new BucketSettings(
                 endpoint,

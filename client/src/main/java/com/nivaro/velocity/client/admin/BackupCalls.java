@@ -1,5 +1,6 @@
 package com.nivaro.velocity.client.admin;
 
+import com.nivaro.velocity.protocol.upgrade.Feature;
 import com.nivaro.velocity.protocol.frame.LogRequest;
 import com.nivaro.velocity.protocol.frame.LogPage;
 import com.nivaro.velocity.protocol.frame.ArchiveReport;
@@ -64,13 +65,14 @@ public final class BackupCalls {
     }
 
     public static CompletableFuture<LogPage> readLog(Call call, int partition, int nodeId, LogRequest request) {
-        return call.submitOperatorRequest(
-                FrameType.READ_LOG,
-                nodeId,
-                partition,
-                Request.NONE,
-                request.write(new ByteWriter()),
-                (answer, answerPartition, answerNodeId) -> LogPage.read(answer));
+        return MetadataCalls.requireFeature(call, Feature.ARCHIVE)
+                .thenCompose(active -> call.submitOperatorRequest(
+                        FrameType.READ_LOG,
+                        nodeId,
+                        partition,
+                        Request.NONE,
+                        request.write(new ByteWriter()),
+                        (answer, answerPartition, answerNodeId) -> LogPage.read(answer)));
     }
 
     public static CompletableFuture<Boolean> reportArchive(Call call, int partition, ArchiveReport report) {
