@@ -269,6 +269,7 @@ public final class VelocityClient implements AutoCloseable {
     /**
      * Allows decisions on a cluster that was restored from a backup, although one made after the backup can be approved
      * again. Returns the instant from which writes may be lost, or nothing if the cluster was never restored.
+     * Kafka connectors wait until {@link #acceptRestoreAsync(SchemaDescriptor)}.
      */
     public CompletableFuture<Optional<Instant>> acceptRestoreAsync() {
         return calls.startCall("accept_restore", null, BackupCalls::acceptRestore);
@@ -276,6 +277,18 @@ public final class VelocityClient implements AutoCloseable {
 
     public Optional<Instant> acceptRestore() {
         return waitForWrite(this::acceptRestoreAsync);
+    }
+
+    /**
+     * Like {@link #acceptRestoreAsync()}, and also releases Kafka connectors. The caller states that {@code latestSchema}, a
+     * result of {@link #refreshSchema}, has every field that records have, because a connector drops the others.
+     */
+    public CompletableFuture<Optional<Instant>> acceptRestoreAsync(SchemaDescriptor latestSchema) {
+        return calls.startCall("accept_restore", null, call -> BackupCalls.acceptRestore(call, latestSchema));
+    }
+
+    public Optional<Instant> acceptRestore(SchemaDescriptor latestSchema) {
+        return waitForWrite(() -> acceptRestoreAsync(latestSchema));
     }
 
     /**

@@ -14,6 +14,9 @@ public final class SchemaAcceptance {
     /** The value of a cluster that has lost nothing, and so needs no acceptance. */
     public static final String INITIAL_VALUE = "0";
 
+    /** The name of a node's counter, which is 1 while a connector that waits for an acceptance keeps asking it. */
+    public static final String WAITING_COUNTER = "has_waiting_connector";
+
     private SchemaAcceptance() {}
 
     public static MetadataCommand createCommand(int streamId, long lossCount) {
@@ -23,6 +26,15 @@ public final class SchemaAcceptance {
 
     public static boolean isAcceptance(SourceRegistration registration) {
         return registration.name().equals(SOURCE_NAME);
+    }
+
+    /** Returns whether a connector must wait, because no acceptance covers the last restore or loss of the metadata. */
+    public static boolean isRequired(MetadataState state) {
+        try {
+            return Long.parseLong(getAcceptance(state).value()) < state.getLossCount();
+        } catch (VelocityException | NumberFormatException notAccepted) {
+            return true;
+        }
     }
 
     /** Returns the latest one of any stream, or throws {@code NOT_FOUND} if {@code state} needs one and has none. */

@@ -38,19 +38,19 @@ final class RestoreAcceptCommand extends ClientCommand {
         // Read first, so that the acceptance does not cover a loss that takes the applied schema again.
         long lossCount = client.refreshSchema(getTimeout()).lossCount();
         String text = schemaFile == null ? "" : applySchema(client, schemaFile);
-        Instant lostSince = client.acceptRestore().orElse(null);
-        if (lostSince == null && lossCount == 0) {
-            throw new IllegalStateException(
-                    "the cluster was not restored from a backup, and has not lost its metadata");
-        }
         SchemaDescriptor schema = client.refreshSchema(getTimeout());
-        // A node of 0.3.0 shows a connector only the registrations of its own stream.
-        for (int streamId = 0; streamId < schema.streams().size(); streamId++) {
-            client.submitMetadataCommand(SchemaAcceptance.createCommand(streamId, lossCount), false);
+        if (schema.lossCount() != lossCount) {
+            throw new IllegalStateException("the metadata was lost again during this command; repeat it");
         }
-        ObjectNode json =
-                JsonNodeFactory.instance.objectNode().put("status", "accepted").put("schema_version", schema.version());
-        text += "accepted schema version %s as the latest%n".formatted(schema.version());
+        Instant lostSince = client.acceptRestore(schema).orElse(null);
+        boolean hasLoss = lostSince != null || lossCount > 0;
+        ObjectNode json = JsonNodeFactory.instance
+                .objectNode()
+                .put("status", hasLoss ? "accepted" : "nothing_lost")
+                .put("schema_version", schema.version());
+        text += hasLoss
+                ? "accepted schema version %s as the latest%n".formatted(schema.version())
+                : "nothing to accept: the cluster was not restored from a backup, and has not lost its metadata%n".formatted();
         if (lostSince != null) {
             json.put("lost_since", lostSince.toEpochMilli());
             text += "accepted the loss of the writes between %s and the restore%n".formatted(lostSince);

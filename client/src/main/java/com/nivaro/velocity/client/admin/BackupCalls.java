@@ -1,5 +1,8 @@
 package com.nivaro.velocity.client.admin;
 
+import com.nivaro.velocity.protocol.MetadataCommand;
+import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.SchemaAcceptance;
 import com.nivaro.velocity.protocol.upgrade.Feature;
 import com.nivaro.velocity.protocol.frame.LogRequest;
 import com.nivaro.velocity.protocol.frame.LogPage;
@@ -139,6 +142,18 @@ public final class BackupCalls {
             // Partitions keep reporting a loss that was accepted earlier.
             return Stream.concat(restoreSince.stream(), rollbackSince.stream()).max(Comparator.naturalOrder());
         });
+    }
+
+    /** A node of 0.3.0 shows a connector only the registrations of its own stream, so each stream gets one. */
+    public static CompletableFuture<Optional<Instant>> acceptRestore(Call call, SchemaDescriptor latestSchema) {
+        CompletableFuture<Optional<Instant>> result = acceptRestore(call);
+        for (int streamId = 0; streamId < latestSchema.streams().size(); streamId++) {
+            MetadataCommand command = SchemaAcceptance.createCommand(streamId, latestSchema.lossCount());
+            result = result.thenCompose(lostSince -> lostSince.isEmpty() && latestSchema.lossCount() == 0
+                    ? CompletableFuture.completedFuture(lostSince)
+                    : MetadataCalls.submitCommand(call, command, false).thenApply(state -> lostSince));
+        }
+        return result;
     }
 
     /** One partition's starts of the intervals that a restore and a reported rollback have lost, or 0. */

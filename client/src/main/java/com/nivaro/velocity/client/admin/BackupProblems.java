@@ -1,5 +1,6 @@
 package com.nivaro.velocity.client.admin;
 
+import com.nivaro.velocity.protocol.SchemaAcceptance;
 import java.util.ArrayList;
 import com.nivaro.velocity.protocol.frame.ArchiveReport;
 import com.nivaro.velocity.protocol.LastBackup;
@@ -7,7 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 
-/** The status problems of an overdue backup and of an archive that is behind. */
+/** The status problems of an overdue backup, an archive that is behind, and a connector that waits after a restore. */
 public final class BackupProblems {
     private BackupProblems() {}
 
@@ -25,6 +26,9 @@ public final class BackupProblems {
                                 .formatted(lagMillis / 1000));
                     }
                 });
+        if (nodeCounters.stream().anyMatch(counters -> counters.containsKey(SchemaAcceptance.WAITING_COUNTER))) {
+            problems.add("a Kafka connector waits for `velocity restore accept`, because the cluster may have lost schema versions");
+        }
         return problems;
     }
 

@@ -1,5 +1,8 @@
 package com.nivaro.velocity.server.metadata;
 
+import java.util.concurrent.TimeUnit;
+import com.nivaro.velocity.protocol.SchemaAcceptance;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataState;
@@ -16,9 +19,13 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class ClusterView implements FeatureGate {
     private record Version(MetadataState state, byte[] encodedState, ClusterLayout layout, Schema schema) {}
 
+    /** Longer than the interval at which a waiting connector asks again. */
+    private static final long CONNECTOR_WAIT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     private final List<NodeAddress> configuredNodes;
     private final Map<Integer, NodeAddress> knownNodes = new ConcurrentHashMap<>();
     private volatile Version current;
+    private volatile long connectorWaitEndNanos = MonotonicClock.nanoTime();
 
     /** The addresses of the configured nodes override the map's, so that a whole cluster can change addresses. */
     public ClusterView(MetadataState state, NodeConfig config) {
@@ -48,6 +55,15 @@ public final class ClusterView implements FeatureGate {
     /** Returns a node that is, or since this process started has been, in the cluster. */
     public NodeAddress getKnownNode(int nodeId) {
         return Objects.requireNonNull(knownNodes.get(nodeId));
+    }
+
+    /** Records that a connector has asked whether the schema is accepted. */
+    public void recordAcceptanceRequest() {
+        connectorWaitEndNanos = MonotonicClock.nanoTime() + CONNECTOR_WAIT_NANOS;
+    }
+
+    public boolean hasWaitingConnector() {
+        return MonotonicClock.nanoTime() < connectorWaitEndNanos && SchemaAcceptance.isRequired(getState());
     }
 
     public void writeState(ByteWriter writer) {

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.metrics;
 
+import com.nivaro.velocity.protocol.SchemaAcceptance;
 import com.nivaro.velocity.client.admin.MoveProblems;
 import com.nivaro.velocity.client.admin.NodeConditions;
 import com.nivaro.velocity.client.admin.SchemaProblems;
@@ -111,6 +112,9 @@ public final class NodeMetrics {
         addForecast(counters, NodeConditions.DISK_EXHAUSTION_SECONDS, diskExhaustionSeconds);
         addForecast(counters, NodeConditions.MEMORY_EXHAUSTION_SECONDS, memoryExhaustionSeconds);
         addBackupCounters(counters);
+        if (context.view().hasWaitingConnector()) {
+            counters.put(SchemaAcceptance.WAITING_COUNTER, 1L);
+        }
         context.callerClocks().addCounters(counters, MonotonicClock.nanoTime());
     }
 

@@ -108,6 +108,7 @@ final class MetadataRequests {
         SourceRegistration requested = command.registration();
         if (SchemaAcceptance.isAcceptance(requested)) {
             // Only an admin's command stores one.
+            view.recordAcceptanceRequest();
             SourceRegistration acceptance = SchemaAcceptance.getAcceptance(view.getState());
             Responses.writeAnswer(session.beginResponse(), requestId, acceptance::write);
             return;
