@@ -28,3 +28,26 @@ The lock of a bucket is a lease. It guards no cut, only a prune against a concur
 - SeaweedFS can close the connection on a failed condition before it has read the body, so the 412 is lost. After any failure, the writer now reads the object.
 - SeaweedFS polls a contended key's lock once per second: five keys with eight writers each took 80 s. Without contention, a conditional write takes milliseconds.
 - The SDK's paginator ends at a page without a token even if the page says that it is truncated. A prune would then miss catalogs and delete their files, so the listing is paged here.
+
+## Archived decisions
+
+The rule as first stated was: resume after a fenced restore of the latest cut, if every decision that updates the inputs was archived throughout the lost interval. A restore cannot see that interval, so the old cluster has to make the rule true.
+
+| Hole | Closed by |
+|---|---|
+| The schema drops `durability` after the last cut, and the old cluster answers at once | Such a decision is refused until a cut has the change |
+| The metadata at the cut has an archived refund, but a partition still had the older schema | Each partition judges by its own schema |
+| One fence is restored twice | Decisions resume only when a follower claims the number after the fence |
+| The restored cluster uses a new target, and the old one is restored again | The restored cluster inherits the archive's id, and must write an end first |
+
+`ArchiveModel` runs the real `ArchiveClaims` against abstract clusters. With 3 clusters, 8 objects and 2 changes of the schema it has 5.0 million states and no double payment; the test suite runs 6 objects and 1 change.
+Each of nine rules is needed: without it the model pays twice. Its first two counterexamples were errors of the property, which had blamed the system for a loss that an operator had accepted. It has one partition, no pruning and no bindings; `ArchiveLogTest` and `BackupEntriesTest` cover those.
+
+The answer waits on the replica that has the request. Refusing at once and letting the client retry was rejected: the Java client takes a transient refusal for a failure of that replica, and would send authorizations to the owner.
+For the same reason `archive_unavailable` is not retried within a call.
+
+## Not built: rebuilding bindings from outcomes
+
+A restore loses no binding, so this concerns only accepted data loss. There, each new idempotency key of an affected partition still reads every partition, through the client library ([lost bindings](../bugs/idempotency/lost-bindings.md)).
+The planned job: the owner of the affected partition fences decisions, asks every partition to scan its outcomes (`StoredHistory.scanOutcomes`) for keys that hash to it, logs their bindings over any that it has, and then logs that the timeline is repaired.
+It needs commands of level 3, so the present check must stay for as long as a cluster can run at level 2. The job would so far only add code, and it has to keep the eight cases in `bugs/idempotency/` about quoted and uncommitted bindings.

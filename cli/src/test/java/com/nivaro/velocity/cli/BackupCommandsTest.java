@@ -34,7 +34,8 @@ final class BackupCommandsTest {
             runCommand("append transactions --id t1 card=c1 merchant=m1 amount=2500", source)
                     .getOutput();
             runCommand(REFUND + " --idempotency-key r1", source).getOutput();
-            assertThat(runCommand("restore accept --schema-is-latest", source).getOutput()).startsWith("nothing to accept");
+            assertThat(runCommand("restore accept --schema-is-latest", source).getOutput())
+                    .startsWith("nothing to accept");
             JsonNode backup = runCommand("backup --json " + target, source).getJson();
             runCommand("append transactions --id t2 card=c1 merchant=m1 amount=1", source)
                     .getOutput();

@@ -3,20 +3,20 @@ package com.nivaro.velocity.cli;
 import static com.nivaro.velocity.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Collectors;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import com.nivaro.velocity.testkit.cluster.Installation;
 import com.nivaro.velocity.objectstore.FaultyProxy;
 import com.nivaro.velocity.objectstore.SeaweedServer;
+import com.nivaro.velocity.testkit.cluster.Installation;
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
 import com.nivaro.velocity.testkit.cluster.LocalSecrets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,7 +64,8 @@ final class BucketBackupTest {
                     .isLessThan(second.get("bytes").asLong());
             String archive = target.replace("cluster/a", "cluster/archive");
             followUntilCutAndKill(archive, source);
-            runCommand("append transactions --id t3 card=c1 merchant=m1 amount=1", source).getOutput();
+            runCommand("append transactions --id t3 card=c1 merchant=m1 amount=1", source)
+                    .getOutput();
             assertThat(followUntilCutAndKill(archive, source)).doesNotContain("base");
             assertThat(runCommand("backup" + archive, source).getError()).contains("is an archive");
             runCommand("cluster stop", source).getOutput();
@@ -93,12 +94,17 @@ final class BucketBackupTest {
     /** Returns what {@code backup --follow} has printed before its first cut. */
     private static String followUntilCutAndKill(String archive, Path cluster) throws IOException, InterruptedException {
         var builder = new ProcessBuilder(Installation.findInstallation()
-                .createToolCommand(List.of("backup --follow --directory %s%s".formatted(cluster, archive).split(" "))));
+                .createToolCommand(List.of("backup --follow --directory %s%s"
+                        .formatted(cluster, archive)
+                        .split(" "))));
         SeaweedServer.setEnvironment(builder.environment());
         Process follower = builder.redirectErrorStream(true).start();
         CompletableFuture.delayedExecutor(2, TimeUnit.MINUTES).execute(follower::destroyForcibly);
         try {
-            String output = follower.inputReader().lines().takeWhile(line -> !line.startsWith("following:")).collect(Collectors.joining("\n"));
+            String output = follower.inputReader()
+                    .lines()
+                    .takeWhile(line -> !line.startsWith("following:"))
+                    .collect(Collectors.joining("\n"));
             assertThat(follower.isAlive()).as(output).isTrue();
             return output;
         } finally {

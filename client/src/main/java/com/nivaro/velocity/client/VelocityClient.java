@@ -1,8 +1,5 @@
 package com.nivaro.velocity.client;
 
-import com.nivaro.velocity.protocol.frame.LogRequest;
-import com.nivaro.velocity.protocol.frame.LogPage;
-import com.nivaro.velocity.protocol.frame.ArchiveReport;
 import com.nivaro.velocity.client.admin.BackupCalls;
 import com.nivaro.velocity.client.admin.MetadataCalls;
 import com.nivaro.velocity.client.admin.OperatorCalls;
@@ -20,8 +17,11 @@ import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.SchemaProgress;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.frame.ArchiveReport;
 import com.nivaro.velocity.protocol.frame.BackupStep;
 import com.nivaro.velocity.protocol.frame.BackupTicket;
+import com.nivaro.velocity.protocol.frame.LogPage;
+import com.nivaro.velocity.protocol.frame.LogRequest;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

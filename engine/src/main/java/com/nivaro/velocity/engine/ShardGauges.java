@@ -1,9 +1,9 @@
 package com.nivaro.velocity.engine;
 
-import java.util.Map;
 import com.nivaro.velocity.processor.aggregate.AggregateMemory;
 import com.nivaro.velocity.protocol.ShardStatus;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The state of a shard at one instant, for metrics.

@@ -1,13 +1,12 @@
 package com.nivaro.velocity.engine;
 
-import org.jspecify.annotations.Nullable;
-import com.nivaro.velocity.protocol.frame.ArchiveReport;
-import com.nivaro.velocity.processor.state.ArchiveProgress;
 import com.nivaro.velocity.engine.context.Instants;
 import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.engine.request.RequestMeters;
 import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.state.ArchiveProgress;
 import com.nivaro.velocity.protocol.ShardStatus;
+import com.nivaro.velocity.protocol.frame.ArchiveReport;
 import com.nivaro.velocity.raft.RaftReplica;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +14,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Describes a shard and its replicas for {@code velocity status} and for metrics. */
 final class StatusReporter {
@@ -60,7 +60,7 @@ final class StatusReporter {
                         .map(replica -> getGauges(replica, nowNanos))
                         .toList(),
                 getClockOffsetMillis(),
- getArchiveCounters());
+                getArchiveCounters());
     }
 
     /** Counters add up over a node's shards, so only the shard with the node's first partition reports those of the cluster. */
@@ -78,9 +78,14 @@ final class StatusReporter {
         if (archive == null || archive.getArchiveId() == 0) {
             return Map.of();
         }
-        long timeMillis = context.clock().isKnown() ? context.clock().getTimeMillis() : context.host().getWallMillis();
+        long timeMillis = context.clock().isKnown()
+                ? context.clock().getTimeMillis()
+                : context.host().getWallMillis();
         return Map.of(
-                ArchiveReport.LAG_MILLIS, archive.computeLagMillis(timeMillis), ArchiveReport.MAX_LAG_MILLIS, archive.getMaxLagMillis());
+                ArchiveReport.LAG_MILLIS,
+                archive.computeLagMillis(timeMillis),
+                ArchiveReport.MAX_LAG_MILLIS,
+                archive.getMaxLagMillis());
     }
 
     private void addClockCounter(Map<String, Long> counters) {

@@ -1,11 +1,9 @@
 package com.nivaro.velocity.processor;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import com.nivaro.velocity.processor.state.ArchiveProgress;
-import com.nivaro.velocity.processor.packing.EntryUnpacker;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.FormatVersions;
+import com.nivaro.velocity.processor.packing.EntryUnpacker;
+import com.nivaro.velocity.processor.state.ArchiveProgress;
 import com.nivaro.velocity.processor.state.PartitionLineage;
 import com.nivaro.velocity.processor.state.RestoreGuard;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -13,7 +11,9 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.BackupStep;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The log entries that a backup records after a partition's checkpoint. A chunk is a {@code u8} version and, for each
@@ -93,7 +93,11 @@ public final class BackupEntries {
             ByteReader reader = FormatVersions.readVersion(new ByteReader(chunk), VERSION, "backup entries");
             while (reader.hasRemaining()) {
                 BackupStep completedStep = BackupStep.read(reader);
-                replayEntry(reader.readVarLong(), reader.readVarLong(), reader.readSizedBytes(), bounds == null ? completedStep : null);
+                replayEntry(
+                        reader.readVarLong(),
+                        reader.readVarLong(),
+                        reader.readSizedBytes(),
+                        bounds == null ? completedStep : null);
             }
         }
 
@@ -121,7 +125,11 @@ public final class BackupEntries {
             if (completedStep == null) {
                 state.applyEntry(epoch, array, offset, null);
             } else {
-                state.applyEntry(epoch, filterCommands(new ByteReader(array, offset, array.length - offset), completedStep), 0, null);
+                state.applyEntry(
+                        epoch,
+                        filterCommands(new ByteReader(array, offset, array.length - offset), completedStep),
+                        0,
+                        null);
             }
             lastIndex = index;
             if (completedStep == null || completedStep.compareTo(BackupStep.END_WRITES) < 0) {

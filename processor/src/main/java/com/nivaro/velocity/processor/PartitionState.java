@@ -1,9 +1,5 @@
 package com.nivaro.velocity.processor;
 
-import com.nivaro.velocity.processor.apply.HeldAnswers;
-import com.nivaro.velocity.protocol.frame.ArchiveReport;
-import com.nivaro.velocity.processor.state.ArchiveProgress;
-import com.nivaro.velocity.processor.request.PreparedArchiveReport;
 import com.nivaro.velocity.processor.aggregate.AggregateMemory;
 import com.nivaro.velocity.processor.aggregate.RecentValues;
 import com.nivaro.velocity.processor.aggregate.WindowInputLog;
@@ -12,6 +8,7 @@ import com.nivaro.velocity.processor.apply.AnswerSink;
 import com.nivaro.velocity.processor.apply.BackfillBatch;
 import com.nivaro.velocity.processor.apply.EntryApplier;
 import com.nivaro.velocity.processor.apply.EventReplay;
+import com.nivaro.velocity.processor.apply.HeldAnswers;
 import com.nivaro.velocity.processor.apply.SchemaApplier;
 import com.nivaro.velocity.processor.apply.StreamAppliers;
 import com.nivaro.velocity.processor.command.CommandHandlers;
@@ -27,6 +24,7 @@ import com.nivaro.velocity.processor.request.DecisionAvailability;
 import com.nivaro.velocity.processor.request.DeltaEstimator;
 import com.nivaro.velocity.processor.request.EmptyWrite;
 import com.nivaro.velocity.processor.request.LostPositionReport;
+import com.nivaro.velocity.processor.request.PreparedArchiveReport;
 import com.nivaro.velocity.processor.request.PreparedRead;
 import com.nivaro.velocity.processor.request.PreparedWrite;
 import com.nivaro.velocity.processor.request.ReadRequests;
@@ -34,6 +32,7 @@ import com.nivaro.velocity.processor.request.RequestValidator;
 import com.nivaro.velocity.processor.request.RestoreAcceptance;
 import com.nivaro.velocity.processor.request.SchemaProgressRead;
 import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.state.ArchiveProgress;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.processor.state.CheckpointMetadata;
 import com.nivaro.velocity.processor.state.EventExpiry;
@@ -46,6 +45,7 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.frame.ArchiveReport;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -92,7 +92,8 @@ public final class PartitionState implements AutoCloseable {
         featureParser = new FeatureRequestParser(getSchema());
         StreamAppliers streams = new StreamAppliers(components);
         heldAnswers = new HeldAnswers(components.archivedDecisions());
-        applier = new EntryApplier(components, streams, CommandHandlers.createHandlers(components, streams, heldAnswers));
+        applier =
+                new EntryApplier(components, streams, CommandHandlers.createHandlers(components, streams, heldAnswers));
     }
 
     /** Returns the scans of the checkpoint's events that restore the windows which have no inputs. */

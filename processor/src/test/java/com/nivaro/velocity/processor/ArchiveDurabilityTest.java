@@ -58,15 +58,20 @@ final class ArchiveDurabilityTest {
         assertThat(List.of(first, retry)).allMatch(List::isEmpty);
 
         reportCut(offset);
-        assertThat(Answers.readDecision(first.getFirst().openAnswer(), REQUESTS.getStream()).replayed()).isFalse();
-        assertThat(Answers.readDecision(retry.getFirst().openAnswer(), REQUESTS.getStream()).replayed()).isTrue();
+        assertThat(Answers.readDecision(first.getFirst().openAnswer(), REQUESTS.getStream())
+                        .replayed())
+                .isFalse();
+        assertThat(Answers.readDecision(retry.getFirst().openAnswer(), REQUESTS.getStream())
+                        .replayed())
+                .isTrue();
 
         decide("pay", "declined");
         replica.takeCheckpoint();
         replica.restartReplica(2);
         assertThat(countFeedOutcomes()).isEqualTo(3);
         assertThat(findOutcome("k")).isTrue();
-        assertThatThrownBy(() -> findOutcome("declined")).hasFieldOrPropertyWithValue("code", ErrorCode.POSITION_NOT_REACHED);
+        assertThatThrownBy(() -> findOutcome("declined"))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.POSITION_NOT_REACHED);
         reportCut(replica.getState().getOffset());
         assertThat(countFeedOutcomes()).isEqualTo(4);
         assertThat(findOutcome("declined")).isTrue();
@@ -88,7 +93,8 @@ final class ArchiveDurabilityTest {
         claimArchive(false);
         List<TestReplica.Result> held = decide("pay", "k");
         for (Action action : Action.values()) {
-            assertThatThrownBy(() -> sendReport(new ArchiveReport(action, ARCHIVE_ID + 1, 1, Long.MAX_VALUE >> 2, TIME, 1, false)))
+            assertThatThrownBy(() -> sendReport(
+                            new ArchiveReport(action, ARCHIVE_ID + 1, 1, Long.MAX_VALUE >> 2, TIME, 1, false)))
                     .hasFieldOrPropertyWithValue("code", ErrorCode.IDENTITY_CONFLICT);
         }
         sendReport(ArchiveReport.createEnd(ARCHIVE_ID));
@@ -142,9 +148,12 @@ final class ArchiveDurabilityTest {
 
     @Test
     void refusesAnArchivedGuard() {
-        assertThatThrownBy(() -> Schema.parse(TEMPLATE.formatted("archive", "zones").replace("check: {target: key", "check: {target: append"), "s.yaml"))
+        assertThatThrownBy(() -> Schema.parse(
+                        TEMPLATE.formatted("archive", "zones").replace("check: {target: key", "check: {target: append"),
+                        "s.yaml"))
                 .hasMessageContaining("no append waits for the archive");
-        assertThatThrownBy(() -> Schema.parse(TEMPLATE.formatted("disk", "zones"), "s.yaml")).hasMessageContaining("expected zones or archive");
+        assertThatThrownBy(() -> Schema.parse(TEMPLATE.formatted("disk", "zones"), "s.yaml"))
+                .hasMessageContaining("expected zones or archive");
     }
 
     private void claimArchive(boolean resumesDecisions) {
@@ -156,15 +165,21 @@ final class ArchiveDurabilityTest {
     }
 
     private void sendReport(ArchiveReport report) {
-        replica.executeWrite(FrameType.REPORT_ARCHIVE, report.write(new ByteWriter()).toByteArray(), TIME);
+        replica.executeWrite(
+                FrameType.REPORT_ARCHIVE, report.write(new ByteWriter()).toByteArray(), TIME);
     }
 
     private void markRestored(long fenceSequence) {
-        new BackupEntries.Replay(replica.getState(), 0).markRestored(UUID.randomUUID(), TIME, ARCHIVE_ID, fenceSequence);
+        new BackupEntries.Replay(replica.getState(), 0)
+                .markRestored(UUID.randomUUID(), TIME, ARCHIVE_ID, fenceSequence);
     }
 
     private void changeSchema(Object... durabilities) {
-        replica.applySchema(replica.getState().getSchema().resolveSuccessor(new SchemaSource(TEMPLATE.formatted(durabilities), false)), TIME);
+        replica.applySchema(
+                replica.getState()
+                        .getSchema()
+                        .resolveSuccessor(new SchemaSource(TEMPLATE.formatted(durabilities), false)),
+                TIME);
     }
 
     /** The list gets the answer whenever that is written. */
@@ -178,15 +193,18 @@ final class ArchiveDurabilityTest {
     private void assertRefused(String decision, long time, ErrorCode expectedCode) {
         byte[] body = REQUESTS.encodeDecision(decision, "refused", "c", null, Map.of());
         for (FrameType type : List.of(FrameType.BIND, FrameType.DECIDE)) {
-            assertThatThrownBy(() -> replica.executeWrite(type, body, time)).hasFieldOrPropertyWithValue("code", expectedCode);
+            assertThatThrownBy(() -> replica.executeWrite(type, body, time))
+                    .hasFieldOrPropertyWithValue("code", expectedCode);
         }
     }
 
     private int countFeedOutcomes() {
-        return replica.executeRead(FrameType.READ_OUTCOME_FEED, REQUESTS.encodeFeedRead(0, 10), TIME).readVarInt();
+        return replica.executeRead(FrameType.READ_OUTCOME_FEED, REQUESTS.encodeFeedRead(0, 10), TIME)
+                .readVarInt();
     }
 
     private boolean findOutcome(String idempotencyKey) {
-        return replica.executeRead(FrameType.READ_OUTCOME, Requests.encodeText(idempotencyKey), TIME).readBoolean();
+        return replica.executeRead(FrameType.READ_OUTCOME, Requests.encodeText(idempotencyKey), TIME)
+                .readBoolean();
     }
 }

@@ -2,7 +2,6 @@ package com.nivaro.velocity.processor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Arrays;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
@@ -11,6 +10,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.BackupStep;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -78,7 +78,8 @@ class BackupEntriesTest {
         }
 
         void replayEntries() {
-            var bounds = new BackupEntries.Bounds(barrierIndexes.get(1), barrierIndexes.get(2), barrierIndexes.get(3), barrierIndexes.get(4));
+            var bounds = new BackupEntries.Bounds(
+                    barrierIndexes.get(1), barrierIndexes.get(2), barrierIndexes.get(3), barrierIndexes.get(4));
             var replay = new BackupEntries.Replay(restored.getState(), 0, isArchive ? bounds : null);
             entries.listChunks().forEach(replay::replayChunk);
             if (isArchive) {

@@ -2,9 +2,9 @@ package com.nivaro.velocity.raft;
 
 import static com.nivaro.velocity.protocol.NodeAddress.NO_NODE;
 
-import com.nivaro.velocity.raft.context.AppliedEntries;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.raft.context.AppliedEntries;
 import com.nivaro.velocity.raft.context.FreshnessRounds;
 import com.nivaro.velocity.raft.context.RaftHost;
 import com.nivaro.velocity.raft.context.RaftOptions;

@@ -51,7 +51,8 @@ final class SchemaAcceptanceTest {
                 assertThatThrownBy(readAcceptance.get()::join)
                         .cause()
                         .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_FOUND);
-                assertThat(client.getStatus().problems()).anyMatch(problem -> problem.startsWith("a Kafka connector waits"));
+                assertThat(client.getStatus().problems())
+                        .anyMatch(problem -> problem.startsWith("a Kafka connector waits"));
 
                 for (String name : List.of("a", "b", "c")) {
                     client.registerSourceAsync("transactions", name, "x".repeat(50_000), true)
@@ -60,7 +61,8 @@ final class SchemaAcceptanceTest {
                 client.submitMetadataCommand(SchemaAcceptance.createCommand(0, lossCount), false);
                 InProcessCluster.waitUntil(
                         "no connector waits",
-                        () -> client.getStatus().problems().stream().noneMatch(problem -> problem.contains("connector")));
+                        () -> client.getStatus().problems().stream()
+                                .noneMatch(problem -> problem.contains("connector")));
                 InProcessCluster.waitUntil(
                         "the acceptance is visible",
                         () -> readAcceptance.get().exceptionally(_ -> "").join().equals(Long.toString(lossCount)));

@@ -1,12 +1,11 @@
 package com.nivaro.velocity.cli.admin;
 
-import java.util.stream.Stream;
-import com.nivaro.velocity.server.archive.ArchiveFollower;
 import com.nivaro.velocity.cli.common.ClientCommand;
 import com.nivaro.velocity.cli.common.ClusterOptions;
 import com.nivaro.velocity.cli.common.StoreOptions;
 import com.nivaro.velocity.cli.common.TextTable;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.server.archive.ArchiveFollower;
 import com.nivaro.velocity.server.backup.BackupRun;
 import com.nivaro.velocity.server.backup.BackupSummary;
 import com.nivaro.velocity.server.restore.StoredBackups;
@@ -17,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -33,7 +33,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
         name = "backup",
         description = "Back a running cluster up to TARGET, and copy only the files that TARGET lacks.",
- subcommands = UnfollowCommand.class)
+        subcommands = UnfollowCommand.class)
 public final class BackupCommand implements Callable<Integer> {
     @Spec
     private @Nullable CommandSpec spec;
@@ -57,7 +57,10 @@ public final class BackupCommand implements Callable<Integer> {
     @Option(names = "--follow", description = "Keep running, and archive every write in TARGET.")
     private boolean follows;
 
-    @Option(names = "--retain", paramLabel = "DURATION", description = "With --follow: how far back a restore can go (default: 1h).")
+    @Option(
+            names = "--retain",
+            paramLabel = "DURATION",
+            description = "With --follow: how far back a restore can go (default: 1h).")
     private Duration retention = Duration.ofHours(1);
 
     @Option(

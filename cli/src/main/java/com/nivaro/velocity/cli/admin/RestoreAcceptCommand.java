@@ -3,7 +3,6 @@ package com.nivaro.velocity.cli.admin;
 import com.nivaro.velocity.cli.common.ClientCommand;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.SchemaAcceptance;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.VelocityException;
@@ -50,7 +49,8 @@ final class RestoreAcceptCommand extends ClientCommand {
                 .put("schema_version", schema.version());
         text += hasLoss
                 ? "accepted schema version %s as the latest%n".formatted(schema.version())
-                : "nothing to accept: the cluster was not restored from a backup, and has not lost its metadata%n".formatted();
+                : "nothing to accept: the cluster was not restored from a backup, and has not lost its metadata%n"
+                        .formatted();
         if (lostSince != null) {
             json.put("lost_since", lostSince.toEpochMilli());
             text += "accepted the loss of the writes between %s and the restore%n".formatted(lostSince);

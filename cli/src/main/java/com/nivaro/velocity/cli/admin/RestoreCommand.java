@@ -1,12 +1,12 @@
 package com.nivaro.velocity.cli.admin;
 
-import com.nivaro.velocity.server.restore.RestoreSelection.Fencing;
-import com.nivaro.velocity.server.restore.RestoreSelection;
 import com.nivaro.velocity.cli.common.ClusterShapeOptions;
 import com.nivaro.velocity.cli.common.StoreOptions;
 import com.nivaro.velocity.server.backup.BackupSummary;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.restore.NodeRestore;
+import com.nivaro.velocity.server.restore.RestoreSelection;
+import com.nivaro.velocity.server.restore.RestoreSelection.Fencing;
 import com.nivaro.velocity.server.restore.StoredBackups;
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
 import com.nivaro.velocity.testkit.cluster.RestoredCluster;
@@ -43,10 +43,16 @@ public final class RestoreCommand implements Callable<Integer> {
     @Option(names = "--config", paramLabel = "F", description = "Fill the empty data directory of the node in F.")
     private @Nullable Path configFile;
 
-    @Option(names = "--id", paramLabel = "ID", description = "Default: the newest backup, or the latest cut of an archive.")
+    @Option(
+            names = "--id",
+            paramLabel = "ID",
+            description = "Default: the newest backup, or the latest cut of an archive.")
     private @Nullable String id;
 
-    @Option(names = "--until", paramLabel = "TIME", description = "Take the last cut or backup up to TIME, such as 2027-01-10T08:00:00Z.")
+    @Option(
+            names = "--until",
+            paramLabel = "TIME",
+            description = "Take the last cut or backup up to TIME, such as 2027-01-10T08:00:00Z.")
     private @Nullable Instant until;
 
     @Option(names = "--no-fence", description = "Restore a copy, and leave the archive to its cluster.")
@@ -114,8 +120,11 @@ public final class RestoreCommand implements Callable<Integer> {
                 Instant.now().truncatedTo(ChronoUnit.MILLIS),
                 directory == null ? "--servers HOST:PORT" : "--directory " + directory);
         if (restore.hasFence()) {
-            System.err.println("The archive is fenced. Continue it with `velocity backup --follow` on the restored cluster."
- + (restore.resumesDecisions() ? " Archived decisions then resume without `restore accept`." : ""));
+            System.err.println(
+                    "The archive is fenced. Continue it with `velocity backup --follow` on the restored cluster."
+                            + (restore.resumesDecisions()
+                                    ? " Archived decisions then resume without `restore accept`."
+                                    : ""));
         }
         return ExitCode.OK;
     }

@@ -20,7 +20,8 @@ final class UnfollowCommand extends ClientCommand {
 
     @Option(
             names = "--force",
-            description = "Instead of TARGET, if the archive is lost or fenced. Delete it, or restore it only with --no-fence.")
+            description =
+                    "Instead of TARGET, if the archive is lost or fenced. Delete it, or restore it only with --no-fence.")
     private boolean isForced;
 
     @Parameters(paramLabel = "TARGET", arity = "0..1", converter = StoreOptions.LocationConverter.class)

@@ -9,10 +9,15 @@ import picocli.CommandLine.Option;
 
 /** The options of {@code benchmarks/run} for the continuous archive. */
 final class ArchiveOptions {
-    @Option(names = "--archive", paramLabel = "'TARGET OPTIONS'", description = "Run `velocity backup --follow` with these arguments.")
+    @Option(
+            names = "--archive",
+            paramLabel = "'TARGET OPTIONS'",
+            description = "Run `velocity backup --follow` with these arguments.")
     private @Nullable String storeArguments;
 
-    @Option(names = "--destroy-all", description = "With --archive: destroy all nodes just before the traffic ends, then restore and audit.")
+    @Option(
+            names = "--destroy-all",
+            description = "With --archive: destroy all nodes just before the traffic ends, then restore and audit.")
     private boolean destroysAll;
 
     boolean destroysAll() {
@@ -25,6 +30,8 @@ final class ArchiveOptions {
     /** Returns null without {@code --archive}. */
     @Nullable
     ArchiveBenchmark startArchive(LocalCluster cluster) throws IOException {
-        return storeArguments == null ? null : new ArchiveBenchmark(cluster, List.of(storeArguments.strip().split(" +")));
+        return storeArguments == null
+                ? null
+                : new ArchiveBenchmark(cluster, List.of(storeArguments.strip().split(" +")));
     }
 }

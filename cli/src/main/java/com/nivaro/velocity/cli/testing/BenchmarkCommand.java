@@ -1,7 +1,5 @@
 package com.nivaro.velocity.cli.testing;
 
-import java.util.concurrent.ThreadLocalRandom;
-import com.nivaro.velocity.testkit.faults.ArchiveBenchmark;
 import com.nivaro.velocity.cli.common.ClusterShapeOptions;
 import com.nivaro.velocity.cli.common.TextTable;
 import com.nivaro.velocity.client.VelocityClient;
@@ -16,6 +14,7 @@ import com.nivaro.velocity.testkit.cluster.LocalNode;
 import com.nivaro.velocity.testkit.cluster.TemporaryCluster;
 import com.nivaro.velocity.testkit.cluster.ToolCpus;
 import com.nivaro.velocity.testkit.disk.DiskControl;
+import com.nivaro.velocity.testkit.faults.ArchiveBenchmark;
 import com.nivaro.velocity.testkit.faults.BenchmarkFault;
 import com.nivaro.velocity.testkit.faults.FaultBenchmark;
 import com.nivaro.velocity.testkit.faults.FaultBenchmarkReport;
@@ -40,6 +39,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -349,17 +349,22 @@ public final class BenchmarkCommand implements Callable<Integer> {
         }
     }
 
-    private String runUntilDestruction(LocalCluster cluster, Workload workload, ArchiveBenchmark archive, ToolCpus toolCpus, CpuSet allCpus)
+    private String runUntilDestruction(
+            LocalCluster cluster, Workload workload, ArchiveBenchmark archive, ToolCpus toolCpus, CpuSet allCpus)
             throws InterruptedException, IOException {
         Path schemaFile = shape.getSettings().schemaFile();
         toolCpus.otherThreads().pinCurrentProcess();
-        try (LoadRun run = LoadRun.start(workload, cluster.createLoadOptions(System.out).withSenderCpus(toolCpus.senders()))) {
+        try (LoadRun run =
+                LoadRun.start(workload, cluster.createLoadOptions(System.out).withSenderCpus(toolCpus.senders()))) {
             run.awaitMeasurementStart();
             // At a random phase of the archive's interval.
-            Thread.sleep(workload.duration().minusMillis(ThreadLocalRandom.current().nextLong(1000, 2000)));
+            Thread.sleep(
+                    workload.duration().minusMillis(ThreadLocalRandom.current().nextLong(1000, 2000)));
             allCpus.pinCurrentProcess();
             return archive.getMessages()
-                    + archive.destroyAndRestore(run, schemaFile != null && Files.readString(schemaFile).contains("durability: archive"));
+                    + archive.destroyAndRestore(
+                            run,
+                            schemaFile != null && Files.readString(schemaFile).contains("durability: archive"));
         }
     }
 

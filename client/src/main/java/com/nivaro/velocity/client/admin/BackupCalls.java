@@ -1,12 +1,5 @@
 package com.nivaro.velocity.client.admin;
 
-import com.nivaro.velocity.protocol.MetadataCommand;
-import com.nivaro.velocity.protocol.SchemaDescriptor;
-import com.nivaro.velocity.protocol.SchemaAcceptance;
-import com.nivaro.velocity.protocol.upgrade.Feature;
-import com.nivaro.velocity.protocol.frame.LogRequest;
-import com.nivaro.velocity.protocol.frame.LogPage;
-import com.nivaro.velocity.protocol.frame.ArchiveReport;
 import com.nivaro.velocity.client.internal.call.Call;
 import com.nivaro.velocity.client.internal.call.FutureResults;
 import com.nivaro.velocity.client.internal.call.ReadConstraints;
@@ -14,13 +7,20 @@ import com.nivaro.velocity.client.internal.codec.FieldCodec;
 import com.nivaro.velocity.client.internal.codec.ReadHeader;
 import com.nivaro.velocity.client.internal.routing.Request;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.SchemaAcceptance;
+import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.ShardStatus;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.ArchiveReport;
 import com.nivaro.velocity.protocol.frame.BackupStep;
 import com.nivaro.velocity.protocol.frame.BackupTicket;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.LogPage;
+import com.nivaro.velocity.protocol.frame.LogRequest;
+import com.nivaro.velocity.protocol.upgrade.Feature;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -80,7 +80,10 @@ public final class BackupCalls {
 
     public static CompletableFuture<Boolean> reportArchive(Call call, int partition, ArchiveReport report) {
         return call.submitWrite(
-                FrameType.REPORT_ARCHIVE, partition, report.write(new ByteWriter()), (answer, answerPartition, nodeId) -> true);
+                FrameType.REPORT_ARCHIVE,
+                partition,
+                report.write(new ByteWriter()),
+                (answer, answerPartition, nodeId) -> true);
     }
 
     /**

@@ -1,9 +1,9 @@
 package com.nivaro.velocity.client.admin;
 
-import com.nivaro.velocity.protocol.SchemaAcceptance;
-import java.util.ArrayList;
-import com.nivaro.velocity.protocol.frame.ArchiveReport;
 import com.nivaro.velocity.protocol.LastBackup;
+import com.nivaro.velocity.protocol.SchemaAcceptance;
+import com.nivaro.velocity.protocol.frame.ArchiveReport;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +27,8 @@ public final class BackupProblems {
                     }
                 });
         if (nodeCounters.stream().anyMatch(counters -> counters.containsKey(SchemaAcceptance.WAITING_COUNTER))) {
-            problems.add("a Kafka connector waits for `velocity restore accept`, because the cluster may have lost schema versions");
+            problems.add(
+                    "a Kafka connector waits for `velocity restore accept`, because the cluster may have lost schema versions");
         }
         return problems;
     }

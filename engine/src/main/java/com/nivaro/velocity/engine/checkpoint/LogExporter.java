@@ -49,7 +49,8 @@ public final class LogExporter {
             return;
         }
         long requiredRound = query.mode() == LogRequest.Mode.CONTINUE ? 0 : raft.requestFreshnessRound();
-        pending = new PendingRequest(request, query, requiredRound, context.clock().getTimeMillis());
+        pending = new PendingRequest(
+                request, query, requiredRound, context.clock().getTimeMillis());
     }
 
     /** Follows the poll of replication, and returns the next deadline. */
@@ -64,7 +65,9 @@ public final class LogExporter {
             return Instants.NO_DEADLINE;
         }
         String quarantineReason = replicaState.getQuarantineReason();
-        LogPage page = quarantineReason == null && raft.getConfirmedRound() >= current.requiredRound ? findPage(current) : null;
+        LogPage page = quarantineReason == null && raft.getConfirmedRound() >= current.requiredRound
+                ? findPage(current)
+                : null;
         if (page != null) {
             pending = null;
             entries.setResidentIndex(page.lastIndex() + 1);
@@ -91,7 +94,9 @@ public final class LogExporter {
         long afterIndex = isStart ? raft.getAppliedIndex() : current.query.afterIndex();
         LogPage.Replica replica = describeReplica(current.timeMillis);
         if (afterIndex > raft.getAppliedIndex()) {
-            return createEmptyPage(current.query.mode() == LogRequest.Mode.BARRIER ? LogPage.Status.DIVERGED : LogPage.Status.MISSING, replica);
+            return createEmptyPage(
+                    current.query.mode() == LogRequest.Mode.BARRIER ? LogPage.Status.DIVERGED : LogPage.Status.MISSING,
+                    replica);
         }
         if (afterIndex < raft.getAppliedIndex() && entries.isMissing(afterIndex + 1)) {
             return createEmptyPage(LogPage.Status.MISSING, replica);
@@ -104,7 +109,8 @@ public final class LogExporter {
         if (!isStart && lastEpoch != current.query.afterEpoch()) {
             return createEmptyPage(LogPage.Status.DIVERGED, replica);
         }
-        ByteWriter content = new ByteWriter(batch.entries().stream().mapToInt(LogEntry::getMemoryBytes).sum());
+        ByteWriter content = new ByteWriter(
+                batch.entries().stream().mapToInt(LogEntry::getMemoryBytes).sum());
         for (LogEntry entry : batch.entries()) {
             lastEpoch = entry.epoch();
             if (entry.payload()[0] == EntryType.COMMANDS) {
@@ -113,7 +119,8 @@ public final class LogExporter {
                 content.writeBytes(entry.payload(), RaftReplica.PAYLOAD_HEADER_BYTES, length);
             }
         }
-        return new LogPage(LogPage.Status.READ, replica, afterIndex + batch.entries().size(), lastEpoch, content.toByteArray());
+        return new LogPage(
+                LogPage.Status.READ, replica, afterIndex + batch.entries().size(), lastEpoch, content.toByteArray());
     }
 
     private LogPage createEmptyPage(LogPage.Status status, LogPage.Replica replica) {

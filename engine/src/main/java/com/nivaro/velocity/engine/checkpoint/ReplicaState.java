@@ -151,7 +151,8 @@ public final class ReplicaState implements AutoCloseable {
             checkpointer.setPaused(quarantineReason != null);
             checkpointer.poll(nowNanos);
             backupRecorder.poll(nowNanos);
-            state.getHeldAnswers().expireAnswers(Math.max(state.getLogTime(), context.clock().getTimeMillis()));
+            state.getHeldAnswers()
+                    .expireAnswers(Math.max(state.getLogTime(), context.clock().getTimeMillis()));
         }
         suspectDeltaReporter.poll(nowNanos);
     }

@@ -105,8 +105,8 @@ public final class WriteAdmission {
 
     private @Nullable String findStateOverload(FrameType type) {
         String overload = findLogOverload();
-        boolean mayUseReserve =
-                (type.isDecision() || type == FrameType.BIND || type == FrameType.REPORT_ARCHIVE) && context.host().hasReserveForDecisions();
+        boolean mayUseReserve = (type.isDecision() || type == FrameType.BIND || type == FrameType.REPORT_ARCHIVE)
+                && context.host().hasReserveForDecisions();
         return overload != null || mayUseReserve ? overload : context.host().getResourceShortage();
     }
 

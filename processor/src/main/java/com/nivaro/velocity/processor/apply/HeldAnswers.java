@@ -12,7 +12,8 @@ public final class HeldAnswers {
     private static final long MAX_WAIT_MILLIS = 10_000;
 
     private static final int MAX_COUNT = 8192;
-    private static final String TIMEOUT_MESSAGE = "the decision is made, but the archive does not hold it yet; repeat the request";
+    private static final String TIMEOUT_MESSAGE =
+            "the decision is made, but the archive does not hold it yet; repeat the request";
 
     private record Answer(AnswerSink sink, byte[] outcome, long offset, boolean isReplayed, long deadlineMillis) {}
 
@@ -32,7 +33,8 @@ public final class HeldAnswers {
         } else {
             AnswerSink detached = sink.detachAnswer();
             if (detached != null) {
-                answers.add(new Answer(detached, outcome, OutcomeRecord.getOffset(outcome), isReplayed, logTime + MAX_WAIT_MILLIS));
+                answers.add(new Answer(
+                        detached, outcome, OutcomeRecord.getOffset(outcome), isReplayed, logTime + MAX_WAIT_MILLIS));
             }
         }
     }

@@ -184,8 +184,13 @@ public final class SchemaEffects {
         }
         for (int id = 0; id < declared.decisions().size(); id++) {
             if (declared.decisions().get(id).isArchived()
-                    && (id >= stream.decisions().size() || !stream.decisions().get(id).isArchived())) {
-                addEffect(null, "%s.%s is refused unless `velocity backup --follow` runs", stream.name(), declared.decisions().get(id).name());
+                    && (id >= stream.decisions().size()
+                            || !stream.decisions().get(id).isArchived())) {
+                addEffect(
+                        null,
+                        "%s.%s is refused unless `velocity backup --follow` runs",
+                        stream.name(),
+                        declared.decisions().get(id).name());
             }
         }
         if (declared.requiredDecisionIndex() != stream.requiredDecisionIndex()

@@ -1,10 +1,10 @@
 package com.nivaro.velocity.processor.command;
 
+import com.nivaro.velocity.processor.apply.AnswerSink;
+import com.nivaro.velocity.processor.apply.HeldAnswers;
 import com.nivaro.velocity.processor.definition.DecisionDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.ArchivedDecisions;
-import com.nivaro.velocity.processor.apply.HeldAnswers;
-import com.nivaro.velocity.processor.apply.AnswerSink;
 import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -30,12 +30,18 @@ record ArchiveHandlers(PartitionComponents components, HeldAnswers heldAnswers) 
 
     /** Follows a change of the schema from {@code previous}. */
     void recordSchemaChange(Schema previous) {
-        components.archivedDecisions().recordSchemaChange(previous.getStreams(), components.progress().getOffset());
+        components
+                .archivedDecisions()
+                .recordSchemaChange(previous.getStreams(), components.progress().getOffset());
         releaseOutcomes();
     }
 
     void applyRestore(ByteReader body) {
-        components.archivedDecisions().applyRestore(components.getSchema().getStreams(), components.restoreGuard().isPending());
+        components
+                .archivedDecisions()
+                .applyRestore(
+                        components.getSchema().getStreams(),
+                        components.restoreGuard().isPending());
         components.restoreGuard().applyRestoreCommand(body);
         components.archive().forgetArchive();
     }

@@ -4,8 +4,8 @@ import static com.nivaro.velocity.processor.apply.CommandHandler.fromActivation;
 import static com.nivaro.velocity.processor.apply.CommandHandler.fromEffect;
 import static com.nivaro.velocity.processor.apply.CommandHandler.fromFirstPass;
 
-import com.nivaro.velocity.processor.apply.HeldAnswers;
 import com.nivaro.velocity.processor.apply.CommandHandler;
+import com.nivaro.velocity.processor.apply.HeldAnswers;
 import com.nivaro.velocity.processor.apply.SchemaApplier;
 import com.nivaro.velocity.processor.apply.StreamAppliers;
 import com.nivaro.velocity.processor.format.CommandType;

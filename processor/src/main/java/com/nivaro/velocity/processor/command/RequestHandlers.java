@@ -1,8 +1,8 @@
 package com.nivaro.velocity.processor.command;
 
-import com.nivaro.velocity.processor.apply.HeldAnswers;
 import com.nivaro.velocity.processor.aggregate.WindowOperation;
 import com.nivaro.velocity.processor.apply.AnswerSink;
+import com.nivaro.velocity.processor.apply.HeldAnswers;
 import com.nivaro.velocity.processor.apply.StreamAppliers;
 import com.nivaro.velocity.processor.format.DecisionBody;
 import com.nivaro.velocity.processor.format.EventRecord;
@@ -78,14 +78,29 @@ record RequestHandlers(PartitionComponents components, StreamAppliers streams, H
         DecisionBody decision = DecisionBody.decode(body.readSizedBytes());
         byte[] outcome = streams.getDecisionApplier(decision.streamId()).applyDecision(decision, body);
         int streamId = decision.streamId();
-        if (components.getSchema().getStreams().get(streamId).decisions().get(decision.decisionIndex()).isArchived()) {
-            components.archivedDecisions().addOutcome(streamId, components.progress().getOffset(), components.feed().getCount(streamId) - 1);
+        if (components
+                .getSchema()
+                .getStreams()
+                .get(streamId)
+                .decisions()
+                .get(decision.decisionIndex())
+                .isArchived()) {
+            components
+                    .archivedDecisions()
+                    .addOutcome(
+                            streamId,
+                            components.progress().getOffset(),
+                            components.feed().getCount(streamId) - 1);
         }
         heldAnswers.answerOutcome(sink, outcome, false, components.progress().getLogTime());
     }
 
     void applyReplayedOutcome(ByteReader body, @Nullable AnswerSink sink) {
-        heldAnswers.answerOutcome(sink, body.readBytes(body.getRemaining()), true, components.progress().getLogTime());
+        heldAnswers.answerOutcome(
+                sink,
+                body.readBytes(body.getRemaining()),
+                true,
+                components.progress().getLogTime());
     }
 
     private void putRecord(ByteReader body) {

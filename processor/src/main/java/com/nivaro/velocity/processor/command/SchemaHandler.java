@@ -1,11 +1,11 @@
 package com.nivaro.velocity.processor.command;
 
-import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.apply.AnswerSink;
 import com.nivaro.velocity.processor.apply.CommandHandler;
 import com.nivaro.velocity.processor.apply.SchemaApplier;
 import com.nivaro.velocity.processor.apply.StepGroup;
 import com.nivaro.velocity.processor.apply.StreamAppliers;
+import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import org.jspecify.annotations.Nullable;
 

@@ -51,7 +51,8 @@ public final class DecisionParser {
 
     /** {@code previous} is the decision of that name in the previous version of the schema. */
     public DecisionDefinition parseDecision(YamlValue decision, @Nullable DecisionDefinition previous) {
-        decision.requireKnownKeys("target", "parameters", "require", "update", "on_decline", "key", "if_missing", "durability");
+        decision.requireKnownKeys(
+                "target", "parameters", "require", "update", "on_decline", "key", "if_missing", "durability");
         DecisionTarget target = parseTarget(decision.getMember("target"));
         if (previous != null && previous.target() != target) {
             throw decision.getMember("target")
@@ -143,10 +144,12 @@ public final class DecisionParser {
             return false;
         }
         if (!durability.getText().equals("archive")) {
-            throw durability.createError("unknown durability '%s'; expected zones or archive".formatted(durability.getText()));
+            throw durability.createError(
+                    "unknown durability '%s'; expected zones or archive".formatted(durability.getText()));
         }
         if (target == DecisionTarget.APPEND) {
-            throw durability.createError("a decision with target: append cannot have it, because no append waits for the archive");
+            throw durability.createError(
+                    "a decision with target: append cannot have it, because no append waits for the archive");
         }
         return true;
     }

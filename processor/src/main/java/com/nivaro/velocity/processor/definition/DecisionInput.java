@@ -31,12 +31,14 @@ public record DecisionInput(int streamId, Kind kind, int id) {
      */
     public static boolean isProtected(StreamDefinition stream, int decisionIndex) {
         DecisionDefinition decision = stream.decisions().get(decisionIndex);
-        if (!decision.isArchived() || !decision.listMembers(Member.Variable.AGGREGATES).isEmpty()) {
+        if (!decision.isArchived()
+                || !decision.listMembers(Member.Variable.AGGREGATES).isEmpty()) {
             return false;
         }
         Set<DecisionInput> inputs = listRead(stream, decisionIndex);
         for (int index = 0; index < stream.decisions().size(); index++) {
-            if (!stream.decisions().get(index).isArchived() && !Collections.disjoint(inputs, listChanged(stream, index))) {
+            if (!stream.decisions().get(index).isArchived()
+                    && !Collections.disjoint(inputs, listChanged(stream, index))) {
                 return false;
             }
         }
@@ -74,16 +76,21 @@ public record DecisionInput(int streamId, Kind kind, int id) {
     }
 
     public static List<DecisionInput> readInputs(ByteReader reader) {
-        return reader.readList(_ -> new DecisionInput(reader.readVarInt(), reader.readEnum(Kind.class), reader.readVarInt()));
+        return reader.readList(
+                _ -> new DecisionInput(reader.readVarInt(), reader.readEnum(Kind.class), reader.readVarInt()));
     }
 
     /** Sorts them, so that all replicas write the same bytes. */
     public static void writeInputs(Set<DecisionInput> inputs, ByteWriter writer) {
         writer.writeList(
                 inputs.stream()
-                        .sorted(Comparator.comparingInt(DecisionInput::streamId).thenComparing(DecisionInput::kind).thenComparingInt(DecisionInput::id))
+                        .sorted(Comparator.comparingInt(DecisionInput::streamId)
+                                .thenComparing(DecisionInput::kind)
+                                .thenComparingInt(DecisionInput::id))
                         .toList(),
-                (input, _) -> writer.writeVarLong(input.streamId).writeEnum(input.kind).writeVarLong(input.id));
+                (input, _) -> writer.writeVarLong(input.streamId)
+                        .writeEnum(input.kind)
+                        .writeVarLong(input.id));
     }
 
     private static Set<DecisionInput> collectInputs(

@@ -1,19 +1,18 @@
 package com.nivaro.velocity.processor.request;
 
-import org.jspecify.annotations.Nullable;
-import com.nivaro.velocity.processor.state.ArchiveProgress;
-import com.nivaro.velocity.processor.state.PartitionComponents;
-import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.definition.DecisionDefinition;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.state.ArchiveProgress;
+import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.SchemaProgress;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a decision that has been dropped, reads an incomplete aggregate or lacks the archive. The refusal is no outcome, so the request
@@ -49,7 +48,8 @@ public record DecisionAvailability(PartitionComponents components) {
         }
         String archiveProblem = findArchiveProblem(stream, decisionIndex, timeMillis);
         if (archiveProblem != null) {
-            CommandType.writeRefusal(ErrorCode.ARCHIVE_UNAVAILABLE, "decision %s %s".formatted(decision.name(), archiveProblem), entry);
+            CommandType.writeRefusal(
+                    ErrorCode.ARCHIVE_UNAVAILABLE, "decision %s %s".formatted(decision.name(), archiveProblem), entry);
             return true;
         }
         List<String> readNames = listIncompleteInputs(stream, decision, timeMillis);
@@ -84,7 +84,8 @@ public record DecisionAvailability(PartitionComponents components) {
         }
         return archive.computeLagMillis(timeMillis) > archive.getMaxLagMillis()
                         || components.archivedDecisions().getWaitingCount() >= MAX_WAITING_COUNT
-                ? "has durability: archive, and the archive is %s ms behind".formatted(archive.computeLagMillis(timeMillis))
+                ? "has durability: archive, and the archive is %s ms behind"
+                        .formatted(archive.computeLagMillis(timeMillis))
                 : null;
     }
 

@@ -144,7 +144,12 @@ final class FeedRead implements PreparedRead {
     }
 
     private boolean isDecided(long index) {
-        return index < components.archivedDecisions().countVisibleOutcomes(streamId, components.feed().getCount(streamId)) - skipCount;
+        return index
+                < components
+                                .archivedDecisions()
+                                .countVisibleOutcomes(
+                                        streamId, components.feed().getCount(streamId))
+                        - skipCount;
     }
 
     private byte @Nullable [] findOutcome(byte @Nullable [] value) {

@@ -1,6 +1,5 @@
 package com.nivaro.velocity.processor.request;
 
-import com.nivaro.velocity.processor.state.ArchivedDecisions;
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
@@ -16,6 +15,7 @@ import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.history.EventListing;
 import com.nivaro.velocity.processor.history.HistoryPageQuery;
 import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.state.ArchivedDecisions;
 import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.processor.window.WindowStore;
 import com.nivaro.velocity.protocol.ClusterLayout;
@@ -160,7 +160,7 @@ public final class ReadRequests {
         int keyOffset = RequestValidator.validateKey(body, RequestValidator.IDEMPOTENCY_KEY);
         String key = PackedText.read(new ByteReader(body.getArray(), keyOffset, body.getOffset() - keyOffset));
         return new OutcomeRead(
-components.archivedDecisions(),
+                components.archivedDecisions(),
                 body.hasRemaining() ? body.readVarInt() : null,
                 OutcomeKeys.listRecordKeys(key).toArray(byte[][]::new));
     }
@@ -291,7 +291,8 @@ components.archivedDecisions(),
     }
 
     /** Finds no outcome of another stream than a given {@code streamId}, because the caller may have no role on it. */
-    private record OutcomeRead(ArchivedDecisions archivedDecisions, @Nullable Integer streamId, byte[][] keys) implements PreparedRead {
+    private record OutcomeRead(
+            ArchivedDecisions archivedDecisions, @Nullable Integer streamId, byte[][] keys) implements PreparedRead {
         @Override
         public byte[][] getRecordKeys() {
             return keys;

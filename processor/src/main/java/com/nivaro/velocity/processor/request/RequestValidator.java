@@ -274,7 +274,8 @@ public final class RequestValidator {
     /** An unknown id can be of a schema version that the restore has lost. */
     private boolean isResumed(DecisionBody body) {
         return body.streamId() < streams.size()
-                && body.decisionIndex() < streams.get(body.streamId()).decisions().size()
+                && body.decisionIndex()
+                        < streams.get(body.streamId()).decisions().size()
                 && components.archivedDecisions().isResumed(streams.get(body.streamId()), body.decisionIndex());
     }
 

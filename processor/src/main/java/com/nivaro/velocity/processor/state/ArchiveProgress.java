@@ -46,7 +46,8 @@ public final class ArchiveProgress {
     /** Returns false, and changes nothing, if the report is not of this partition's archive. */
     public boolean tryApplyReport(ArchiveReport report, long logTime) {
         if (report.archiveId() == 0
-                || (archiveId != report.archiveId() && (archiveId != 0 || report.action() == ArchiveReport.Action.ADVANCE))) {
+                || (archiveId != report.archiveId()
+                        && (archiveId != 0 || report.action() == ArchiveReport.Action.ADVANCE))) {
             return false;
         }
         if (report.action() == ArchiveReport.Action.END) {
@@ -54,7 +55,9 @@ public final class ArchiveProgress {
             return true;
         }
         // After accepted data loss, a claim can name a lower index.
-        storedIndex = report.action() == ArchiveReport.Action.CLAIM ? report.storedIndex() : Math.max(storedIndex, report.storedIndex());
+        storedIndex = report.action() == ArchiveReport.Action.CLAIM
+                ? report.storedIndex()
+                : Math.max(storedIndex, report.storedIndex());
         if (report.cutTimeMillis() > 0 || archiveId == 0) {
             lagStartMillis = report.cutTimeMillis() > 0 ? report.cutTimeMillis() : logTime;
         }

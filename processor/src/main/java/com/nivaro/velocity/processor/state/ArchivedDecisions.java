@@ -53,7 +53,9 @@ public final class ArchivedDecisions {
 
     /** Ends the wait of everything through {@code offset}. */
     public void confirmOffset(long offset) {
-        waitingByStream.values().forEach(waiting -> waiting.headMap(offset, true).clear());
+        waitingByStream
+                .values()
+                .forEach(waiting -> waiting.headMap(offset, true).clear());
         waitingByStream.values().removeIf(Map::isEmpty);
         if (offset >= schemaOffset) {
             forgetSchemaChanges();
@@ -73,7 +75,8 @@ public final class ArchivedDecisions {
 
     /** Returns whether a decision that is not archived would change what a restore takes for protected. */
     public boolean changesFormerInput(StreamDefinition stream, int decisionIndex) {
-        return !formerInputs.isEmpty() && !Collections.disjoint(formerInputs, DecisionInput.listChanged(stream, decisionIndex));
+        return !formerInputs.isEmpty()
+                && !Collections.disjoint(formerInputs, DecisionInput.listChanged(stream, decisionIndex));
     }
 
     /** {@code hasEarlierLoss} tells whether the restored state itself waited for an operator, whose lost interval then counts too. */
@@ -113,8 +116,8 @@ public final class ArchivedDecisions {
             return;
         }
         section.writeVarLong(getWaitingCount());
-        waitingByStream.forEach((streamId, waiting) -> waiting.forEach(
-                (offset, feedNumber) -> section.writeVarLong(streamId).writeVarLong(offset).writeVarLong(feedNumber)));
+        waitingByStream.forEach((streamId, waiting) -> waiting.forEach((offset, feedNumber) ->
+                section.writeVarLong(streamId).writeVarLong(offset).writeVarLong(feedNumber)));
         DecisionInput.writeInputs(formerInputs, section.writeVarLong(schemaOffset));
         DecisionInput.writeInputs(restoredInputs, section.writeBoolean(isResumed));
     }

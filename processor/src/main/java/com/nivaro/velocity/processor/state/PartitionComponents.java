@@ -49,8 +49,8 @@ public record PartitionComponents(
                 new OutcomeFeed(schema.getStreams().size(), records),
                 new KeyStateUpdates(),
                 new RestoreGuard(),
-new ArchiveProgress(),
-new ArchivedDecisions(),
+                new ArchiveProgress(),
+                new ArchivedDecisions(),
                 lineage);
     }
 

@@ -46,7 +46,13 @@ public enum FrameType {
             Access.DECIDE_ON_ANY_STREAM,
             Feature.POSITION_CHECKS),
     REPORT_ARCHIVE(
-            131, Kind.OWNER_WRITE, Target.EVERY_PARTITION, Effect.NONE, Clock.IGNORED, Access.ADMINISTER_CLUSTER, Feature.ARCHIVE),
+            131,
+            Kind.OWNER_WRITE,
+            Target.EVERY_PARTITION,
+            Effect.NONE,
+            Clock.IGNORED,
+            Access.ADMINISTER_CLUSTER,
+            Feature.ARCHIVE),
     ACCEPT_RESTORE(
             76, Kind.OWNER_WRITE, Target.EVERY_PARTITION, Effect.CHANGE, Clock.IGNORED, Access.ADMINISTER_CLUSTER),
 
@@ -69,7 +75,14 @@ public enum FrameType {
     CHECKPOINT(32, Kind.CONTROL, Target.PARTITION, Effect.NONE, Clock.IGNORED, Access.ADMINISTER_CLUSTER),
     ACCEPT_DATA_LOSS(33, Kind.CONTROL, Target.PARTITION, Effect.CHANGE, Clock.IGNORED, Access.ADMINISTER_CLUSTER),
     CONFIRM_DISKS(34, Kind.CONTROL, Target.PARTITION, Effect.CHANGE, Clock.IGNORED, Access.ADMINISTER_CLUSTER),
-    READ_LOG(130, Kind.CONTROL, Target.PARTITION, Effect.NONE, Clock.IGNORED, Access.ADMINISTER_CLUSTER, Feature.ARCHIVE),
+    READ_LOG(
+            130,
+            Kind.CONTROL,
+            Target.PARTITION,
+            Effect.NONE,
+            Clock.IGNORED,
+            Access.ADMINISTER_CLUSTER,
+            Feature.ARCHIVE),
     BACKUP_STEP(75, Kind.CONTROL, Target.PARTITION, Effect.NONE, Clock.REQUIRED, Access.ADMINISTER_CLUSTER),
 
     METADATA_COMMAND(

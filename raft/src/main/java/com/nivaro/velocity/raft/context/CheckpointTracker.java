@@ -60,7 +60,9 @@ public final class CheckpointTracker {
 
     public void releaseEntries() {
         long neededIndex = Math.min(peerNeededIndex, checkpointIndex + 1);
-        if (checkpointIndex != releasedCheckpointIndex || neededIndex != releasedNeededIndex || readerNeededIndex != releasedReaderIndex) {
+        if (checkpointIndex != releasedCheckpointIndex
+                || neededIndex != releasedNeededIndex
+                || readerNeededIndex != releasedReaderIndex) {
             releasedReaderIndex = readerNeededIndex;
             releasedCheckpointIndex = checkpointIndex;
             releasedNeededIndex = neededIndex;

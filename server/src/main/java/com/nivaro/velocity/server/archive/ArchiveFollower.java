@@ -41,7 +41,11 @@ public final class ArchiveFollower {
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
     private static final Duration MESSAGE_INTERVAL = Duration.ofSeconds(10);
     private static final Set<ErrorCode> FINAL_ERRORS = Set.of(
-            ErrorCode.FORBIDDEN, ErrorCode.UNAUTHENTICATED, ErrorCode.INCOMPATIBLE, ErrorCode.IDENTITY_CONFLICT, ErrorCode.CLIENT_CLOSED);
+            ErrorCode.FORBIDDEN,
+            ErrorCode.UNAUTHENTICATED,
+            ErrorCode.INCOMPATIBLE,
+            ErrorCode.IDENTITY_CONFLICT,
+            ErrorCode.CLIENT_CLOSED);
 
     /**
      * The settings of a follower.
@@ -58,7 +62,8 @@ public final class ArchiveFollower {
     }
 
     /** Two consecutive barriers, and the base that was complete before them. */
-    private record Cycle(@Nullable Base base, long commandTimeMillis, List<LogPage.Replica> first, List<LogPage.Replica> second) {}
+    private record Cycle(
+            @Nullable Base base, long commandTimeMillis, List<LogPage.Replica> first, List<LogPage.Replica> second) {}
 
     private final VelocityClient client;
     private final BackupTarget target;
@@ -73,6 +78,7 @@ public final class ArchiveFollower {
     private boolean needsClaimReports = true;
     private long lastReportNanos = MonotonicClock.nanoTime();
     private long nextMessageNanos = MonotonicClock.nanoTime();
+    private boolean wasStoreFailing;
     private boolean isFailing = true;
 
     public ArchiveFollower(VelocityClient client, BackupTarget target, Options options) {
@@ -114,13 +120,18 @@ public final class ArchiveFollower {
                 }
             }
         }
-        ArchiveHeader claim = log.claimLog(newest -> ArchiveClaims.createFollowerClaim(newest, start.cluster(), start.positions()));
+        ArchiveHeader claim =
+                log.claimLog(newest -> ArchiveClaims.createFollowerClaim(newest, start.cluster(), start.positions()));
         Entries entries = (Entries) claim.body();
         Base base = entries.base();
         reader.restartAt(entries.ends());
         bases.restartAt(
                 base,
-                base == null ? 0 : log.listObjects().tailMap(base.firstSequence()).values().stream().mapToLong(Long::longValue).sum());
+                base == null
+                        ? 0
+                        : log.listObjects().tailMap(base.firstSequence()).values().stream()
+                                .mapToLong(Long::longValue)
+                                .sum());
         return claim;
     }
 
@@ -151,7 +162,9 @@ public final class ArchiveFollower {
         } catch (VelocityException failure) {
             waitAfterFailure(failure);
             // The available partitions must not run out of log meanwhile.
-            return reader.isFull() && !hasGap ? writeObject(newest, previous == null ? bases.findBase() : previous.base, null, null) : newest;
+            return reader.isFull() && !hasGap
+                    ? writeObject(newest, previous == null ? bases.findBase() : previous.base, null, null)
+                    : newest;
         }
         if (cycle.second.stream().anyMatch(replica -> replica.archiveId() != newest.archiveId())) {
             throw new IllegalStateException("the cluster has ended the archive " + target);
@@ -174,14 +187,18 @@ public final class ArchiveFollower {
         }
         if (needsClaimReports) {
             List<LogPosition> ends = reader.listEnds();
-            reader.sendReports(partition -> createReport(ArchiveReport.Action.CLAIM, newest, ends.get(partition), 0, 0));
+            reader.sendReports(
+                    partition -> createReport(ArchiveReport.Action.CLAIM, newest, ends.get(partition), 0, 0));
             needsClaimReports = false;
         }
     }
 
     /** A cut needs schemas that include every revision which a partition has applied in it. */
     private void refreshSchemas(List<LogPage.Replica> replicas) {
-        long requiredRevision = replicas.stream().mapToLong(LogPage.Replica::schemaRevision).max().orElseThrow();
+        long requiredRevision = replicas.stream()
+                .mapToLong(LogPage.Replica::schemaRevision)
+                .max()
+                .orElseThrow();
         if (schemaRevision < requiredRevision) {
             try {
                 schemas = client.getMetadataAsync().join().schemas();
@@ -191,7 +208,8 @@ public final class ArchiveFollower {
             schemaRevision = Schema.parseHistory(schemas).getRevision();
         }
         if (schemaRevision < requiredRevision) {
-            throw new VelocityException(ErrorCode.POSITION_NOT_REACHED, "the metadata lacks schema revision=" + requiredRevision);
+            throw new VelocityException(
+                    ErrorCode.POSITION_NOT_REACHED, "the metadata lacks schema revision=" + requiredRevision);
         }
     }
 
@@ -206,21 +224,28 @@ public final class ArchiveFollower {
                         cycle.second.get(partition).appliedIndex()))
                 .toList();
         if (previous.base == null
-                || IntStream.range(0, ends.size()).anyMatch(partition -> ends.get(partition).index() < bounds.get(partition).bindingIndex())) {
+                || IntStream.range(0, ends.size())
+                        .anyMatch(partition -> ends.get(partition).index()
+                                < bounds.get(partition).bindingIndex())) {
             return null;
         }
         return new ArchiveCut(
-                cycle.first.stream().mapToLong(LogPage.Replica::timeMillis).min().orElseThrow(),
+                cycle.first.stream()
+                        .mapToLong(LogPage.Replica::timeMillis)
+                        .min()
+                        .orElseThrow(),
                 cycle.commandTimeMillis,
                 bounds,
                 schemaRevision > previous.base.schemaRevision() ? schemas : List.of());
     }
 
-    private ArchiveHeader writeObject(ArchiveHeader newest, @Nullable Base base, @Nullable ArchiveCut cut, @Nullable Cycle cycle)
+    private ArchiveHeader writeObject(
+            ArchiveHeader newest, @Nullable Base base, @Nullable ArchiveCut cut, @Nullable Cycle cycle)
             throws InterruptedException {
         Entries last = (Entries) newest.body();
         List<LogPosition> ends = reader.listEnds();
-        ArchiveHeader header = newest.createNext(new Entries(last.clusterId(), last.resumesDecisions(), ends, base, cut));
+        ArchiveHeader header =
+                newest.createNext(new Entries(last.clusterId(), last.resumesDecisions(), ends, base, cut));
         List<LogSection> sections = reader.takeSections();
         boolean reportsToAll = isReportDue();
         lastReportNanos = reportsToAll ? MonotonicClock.nanoTime() : lastReportNanos;
@@ -243,7 +268,10 @@ public final class ArchiveFollower {
             isFailing = false;
             options.reportProgress("following: %s is restorable up to now".formatted(target));
         }
-        bases.recordObject(header, sections.stream().mapToLong(section -> section.entries().length).sum(), schemaRevision);
+        bases.recordObject(
+                header,
+                sections.stream().mapToLong(section -> section.entries().length).sum(),
+                schemaRevision);
         return header;
     }
 
@@ -253,11 +281,12 @@ public final class ArchiveFollower {
                 if (log.tryAppend(header, sections)) {
                     return;
                 }
-                throw new IllegalStateException(switch (log.readHeader(header.sequence()).body()) {
-                    case ArchiveHeader.Fence _ -> "a restore has fenced the archive " + target;
-                    case ArchiveHeader.End _ -> "`velocity backup unfollow` has ended the archive " + target;
-                    case Entries _ -> "another `velocity backup --follow` has taken over the archive " + target;
-                });
+                throw new IllegalStateException(
+                        switch (log.readHeader(header.sequence()).body()) {
+                            case ArchiveHeader.Fence _ -> "a restore has fenced the archive " + target;
+                            case ArchiveHeader.End _ -> "`velocity backup unfollow` has ended the archive " + target;
+                            case Entries _ -> "another `velocity backup --follow` has taken over the archive " + target;
+                        });
             } catch (IOException failure) {
                 waitAfterFailure(failure);
             }
@@ -284,7 +313,8 @@ public final class ArchiveFollower {
         if (failure instanceof VelocityException refusal && FINAL_ERRORS.contains(refusal.getCode())) {
             throw refusal;
         }
-        if (MonotonicClock.nanoTime() >= nextMessageNanos) {
+        if (MonotonicClock.nanoTime() >= nextMessageNanos || wasStoreFailing != failure instanceof IOException) {
+            wasStoreFailing = failure instanceof IOException;
             nextMessageNanos = MonotonicClock.nanoTime() + MESSAGE_INTERVAL.toNanos();
             isFailing = true;
             options.reportProgress("retrying: " + failure.getMessage());

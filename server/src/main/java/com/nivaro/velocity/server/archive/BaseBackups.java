@@ -65,7 +65,9 @@ final class BaseBackups implements AutoCloseable {
             int startGapCount = gapCount;
             long startLogBytes = logBytes;
             boolean hasBase = base != null;
-            thread = Thread.ofPlatform().name("archive-base").start(() -> takeBase(header, hasBase, startGapCount, startLogBytes));
+            thread = Thread.ofPlatform()
+                    .name("archive-base")
+                    .start(() -> takeBase(header, hasBase, startGapCount, startLogBytes));
         }
     }
 
@@ -94,7 +96,9 @@ final class BaseBackups implements AutoCloseable {
             }
             BackupRun.Result result = new BackupRun(client, target, options.backup()).takeBase();
             BackupCatalog catalog = target.readCatalog(result.backup().id());
-            long revision = Schema.parseHistory(BackupSettings.decode(catalog.settings()).schemas()).getRevision();
+            long revision = Schema.parseHistory(
+                            BackupSettings.decode(catalog.settings()).schemas())
+                    .getRevision();
             long timeMillis = catalog.cutTime().toEpochMilli();
             synchronized (this) {
                 if (gapCount == startGapCount) {

@@ -38,14 +38,20 @@ final class ClusterReader {
     Start readStart() {
         List<LogPage> pages = callAll(PartitionReader::readStart);
         List<LogPage.Replica> replicas = pages.stream().map(LogPage::replica).toList();
-        long archiveId = replicas.stream().mapToLong(LogPage.Replica::archiveId).max().orElseThrow();
+        long archiveId =
+                replicas.stream().mapToLong(LogPage.Replica::archiveId).max().orElseThrow();
         return new Start(
                 new ArchiveClaims.Cluster(
                         client.getLayout().getClusterId(),
                         archiveId,
                         archiveId != 0 && replicas.stream().allMatch(replica -> replica.archiveId() == archiveId),
-                        replicas.stream().mapToLong(LogPage.Replica::restoredFence).max().orElseThrow()),
-                pages.stream().map(page -> new LogPosition(page.lastIndex(), page.lastEpoch())).toList());
+                        replicas.stream()
+                                .mapToLong(LogPage.Replica::restoredFence)
+                                .max()
+                                .orElseThrow()),
+                pages.stream()
+                        .map(page -> new LogPosition(page.lastIndex(), page.lastEpoch()))
+                        .toList());
     }
 
     /** Every partition's freshness round starts after this call. The others are read even if one fails. */
@@ -54,7 +60,8 @@ final class ClusterReader {
     }
 
     void restartAt(List<LogPosition> positions) {
-        IntStream.range(0, readers.size()).forEach(partition -> readers.get(partition).restartAt(positions.get(partition)));
+        IntStream.range(0, readers.size())
+                .forEach(partition -> readers.get(partition).restartAt(positions.get(partition)));
     }
 
     List<LogPosition> listEnds() {
@@ -66,7 +73,9 @@ final class ClusterReader {
     }
 
     List<LogSection> takeSections() {
-        return readers.stream().flatMap(reader -> reader.takeSections().stream()).toList();
+        return readers.stream()
+                .flatMap(reader -> reader.takeSections().stream())
+                .toList();
     }
 
     /** Returns once every partition has logged its report. */
@@ -89,7 +98,8 @@ final class ClusterReader {
     /** Waits for all, even after a failure. */
     private static <T> List<T> joinAll(List<CompletableFuture<T>> results) {
         try {
-            CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new)).join();
+            CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+                    .join();
             return results.stream().map(CompletableFuture::join).toList();
         } catch (CompletionException failure) {
             throw failure.getCause() instanceof RuntimeException cause ? cause : failure;

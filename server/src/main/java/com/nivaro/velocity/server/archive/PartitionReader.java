@@ -101,10 +101,13 @@ final class PartitionReader {
             zoneIndex = (zoneIndex + 1) % ClusterLayout.ZONE_COUNT;
         }
         if (missingCount >= ClusterLayout.ZONE_COUNT - 1) {
-            throw new GapException("the replicas of partition=%s no longer have the entries after index=%s".formatted(partition, end.index()));
+            throw new GapException("the replicas of partition=%s no longer have the entries after index=%s"
+                    .formatted(partition, end.index()));
         }
         failureCount++;
-        throw new VelocityException(failure.getCode(), "cannot read the log of partition=%s: %s".formatted(partition, failure.getMessage()));
+        throw new VelocityException(
+                failure.getCode(),
+                "cannot read the log of partition=%s: %s".formatted(partition, failure.getMessage()));
     }
 
     /** Returns the first page, or null if the replica lacks an entry. */
@@ -112,13 +115,18 @@ final class PartitionReader {
         LogPage first = null;
         do {
             LogPage page = requestPage(
-                    node, new LogRequest(first == null ? LogRequest.Mode.BARRIER : LogRequest.Mode.CONTINUE, end.index(), end.epoch()));
+                    node,
+                    new LogRequest(
+                            first == null ? LogRequest.Mode.BARRIER : LogRequest.Mode.CONTINUE,
+                            end.index(),
+                            end.epoch()));
             if (page.status() == LogPage.Status.MISSING) {
                 return null;
             }
             // A base that is being taken could have lost entries which this log never gets.
             if (page.status() == LogPage.Status.DIVERGED
-                    || page.lastEpoch() / Timelines.EPOCHS_PER_TIMELINE != end.epoch() / Timelines.EPOCHS_PER_TIMELINE) {
+                    || page.lastEpoch() / Timelines.EPOCHS_PER_TIMELINE
+                            != end.epoch() / Timelines.EPOCHS_PER_TIMELINE) {
                 throw new GapException("partition=%s has lost data".formatted(partition));
             }
             if (page.lastIndex() > end.index()) {

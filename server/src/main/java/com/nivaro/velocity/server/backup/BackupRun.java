@@ -1,6 +1,5 @@
 package com.nivaro.velocity.server.backup;
 
-import com.nivaro.velocity.storage.archive.ArchiveLog;
 import com.nivaro.velocity.client.ClientTls;
 import com.nivaro.velocity.client.ClusterStatus;
 import com.nivaro.velocity.client.VelocityClient;
@@ -16,6 +15,7 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.frame.BackupStep;
 import com.nivaro.velocity.protocol.frame.BackupTicket;
 import com.nivaro.velocity.server.metadata.FirstLevelMetadata;
+import com.nivaro.velocity.storage.archive.ArchiveLog;
 import com.nivaro.velocity.storage.backup.BackupCatalog;
 import com.nivaro.velocity.storage.backup.BackupReceiver;
 import com.nivaro.velocity.storage.backup.BackupTarget;
@@ -104,39 +104,38 @@ public final class BackupRun {
 
     /** Like {@link #takeBackup}, for an archive, whose follower holds the lock and has checked the cluster. */
     public Result takeBase() throws IOException, InterruptedException {
-            int failureCount = 0;
-            int conflictCount = 0;
-            while (true) {
-                try {
-                    return new Result(BackupSummary.fromCatalog(attemptBackup()), copiedBytes);
-                } catch (IOException | VelocityException failure) {
-                    if (failure instanceof IOException
-                            && IoErrorKind.classifyFailure(failure) == IoErrorKind.NO_SPACE) {
-                        throw new IOException(
-                                "%s is full; free space, for example with `velocity backup prune`, and repeat the command"
-                                        .formatted(describeFullLocation()),
-                                failure);
-                    }
-                    if (!isRetryable(failure)) {
-                        throw failure;
-                    }
-                    // A node sends its clients the new map when it drops a replica.
-                    Thread.sleep(FIRST_RETRY_DELAY);
-                    boolean hasSourceMoved = sources.forgetMovedSources(client.getLayout());
-                    if (BackupSources.isConflict(failure)) {
-                        waitAfterConflict(failure, ++conflictCount);
-                        continue;
-                    }
-                    if (!hasSourceMoved && ++failureCount == MAX_ATTEMPT_COUNT) {
-                        throw failure;
-                    }
-                    options.progressListener().accept("retrying: " + failure.getMessage());
-                    if (!hasSourceMoved) {
-                        Thread.sleep(FIRST_RETRY_DELAY.multipliedBy((1L << (failureCount - 1)) - 1));
-                    }
+        int failureCount = 0;
+        int conflictCount = 0;
+        while (true) {
+            try {
+                return new Result(BackupSummary.fromCatalog(attemptBackup()), copiedBytes);
+            } catch (IOException | VelocityException failure) {
+                if (failure instanceof IOException && IoErrorKind.classifyFailure(failure) == IoErrorKind.NO_SPACE) {
+                    throw new IOException(
+                            "%s is full; free space, for example with `velocity backup prune`, and repeat the command"
+                                    .formatted(describeFullLocation()),
+                            failure);
+                }
+                if (!isRetryable(failure)) {
+                    throw failure;
+                }
+                // A node sends its clients the new map when it drops a replica.
+                Thread.sleep(FIRST_RETRY_DELAY);
+                boolean hasSourceMoved = sources.forgetMovedSources(client.getLayout());
+                if (BackupSources.isConflict(failure)) {
+                    waitAfterConflict(failure, ++conflictCount);
+                    continue;
+                }
+                if (!hasSourceMoved && ++failureCount == MAX_ATTEMPT_COUNT) {
+                    throw failure;
+                }
+                options.progressListener().accept("retrying: " + failure.getMessage());
+                if (!hasSourceMoved) {
+                    Thread.sleep(FIRST_RETRY_DELAY.multipliedBy((1L << (failureCount - 1)) - 1));
                 }
             }
-            }
+        }
+    }
 
     private String describeFullLocation() {
         return target.getStore().findLocalPath("") != null

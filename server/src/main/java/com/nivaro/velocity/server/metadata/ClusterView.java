@@ -1,12 +1,11 @@
 package com.nivaro.velocity.server.metadata;
 
-import java.util.concurrent.TimeUnit;
-import com.nivaro.velocity.protocol.SchemaAcceptance;
-import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.SchemaAcceptance;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.upgrade.FeatureGate;
 import com.nivaro.velocity.server.config.NodeConfig;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /** The metadata that is in effect on this node. Thread-safe. */
 public final class ClusterView implements FeatureGate {

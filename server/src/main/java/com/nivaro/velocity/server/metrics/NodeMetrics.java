@@ -1,6 +1,5 @@
 package com.nivaro.velocity.server.metrics;
 
-import com.nivaro.velocity.protocol.SchemaAcceptance;
 import com.nivaro.velocity.client.admin.MoveProblems;
 import com.nivaro.velocity.client.admin.NodeConditions;
 import com.nivaro.velocity.client.admin.SchemaProblems;
@@ -11,6 +10,7 @@ import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.LastBackup;
 import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.SchemaAcceptance;
 import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.protocol.upgrade.FeatureLevels;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;

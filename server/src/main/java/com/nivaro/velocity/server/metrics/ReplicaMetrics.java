@@ -1,8 +1,8 @@
 package com.nivaro.velocity.server.metrics;
 
-import com.nivaro.velocity.protocol.frame.ArchiveReport;
 import com.nivaro.velocity.engine.ShardGauges;
 import com.nivaro.velocity.processor.aggregate.AggregateMemory;
+import com.nivaro.velocity.protocol.frame.ArchiveReport;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.HashMap;
 import java.util.List;
@@ -122,6 +122,8 @@ final class ReplicaMetrics {
     }
 
     private static long sumArchiveCounter(List<ShardGauges> shards, String name) {
-        return shards.stream().mapToLong(shard -> shard.archiveCounters().getOrDefault(name, 0L)).sum();
+        return shards.stream()
+                .mapToLong(shard -> shard.archiveCounters().getOrDefault(name, 0L))
+                .sum();
     }
 }

@@ -1,15 +1,6 @@
 package com.nivaro.velocity.server.restore;
 
 import com.nivaro.velocity.processor.definition.DecisionInput;
-import com.nivaro.velocity.storage.archive.ArchiveHeader;
-import java.util.List;
-import java.util.function.IntConsumer;
-import java.util.Set;
-import com.nivaro.velocity.storage.archive.LogDownload;
-import com.nivaro.velocity.storage.archive.ArchiveLog;
-import com.nivaro.velocity.engine.host.RestoredCheckpoint;
-import com.nivaro.velocity.processor.BackupEntries;
-import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataState;
@@ -31,6 +22,9 @@ import com.nivaro.velocity.server.metadata.MetadataSnapshot;
 import com.nivaro.velocity.server.storage.MetadataFile;
 import com.nivaro.velocity.server.storage.NodeRecovery;
 import com.nivaro.velocity.server.storage.StoredPartition;
+import com.nivaro.velocity.storage.archive.ArchiveHeader;
+import com.nivaro.velocity.storage.archive.ArchiveLog;
+import com.nivaro.velocity.storage.archive.LogDownload;
 import com.nivaro.velocity.storage.backup.BackupCatalog;
 import com.nivaro.velocity.storage.backup.BackupTarget;
 import com.nivaro.velocity.storage.backup.ParallelTasks;
@@ -46,8 +40,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -177,11 +173,15 @@ public final class NodeRestore {
             Directories.deleteRecursively(directory.getLogDirectory());
             try (var storage = new CheckpointStorage(
                     directory.getStateDirectory(), CheckpointOptions.createUnpaced(catalog.getPartitionCount()))) {
-                initializeLog(config, directory, restorePartitions(
-                        config.getPartitions(),
-                        storage,
-                        config.dataDirectory().resolve(LOG_DOWNLOAD_NAME),
-                        partition -> progressListener.accept("node %s: restored partition %s".formatted(config.nodeId(), partition))));
+                initializeLog(
+                        config,
+                        directory,
+                        restorePartitions(
+                                config.getPartitions(),
+                                storage,
+                                config.dataDirectory().resolve(LOG_DOWNLOAD_NAME),
+                                partition -> progressListener.accept(
+                                        "node %s: restored partition %s".formatted(config.nodeId(), partition))));
             }
             Files.delete(marker);
             Directories.syncPath(config.dataDirectory());
@@ -206,7 +206,10 @@ public final class NodeRestore {
             throws IOException {
         try (var staging = new StagingDirectory()) {
             return restorePartitions(
-                    IntStream.range(0, getPartitionCount()).boxed().toList(), storage, staging.getPath().resolve(LOG_DOWNLOAD_NAME), completionListener);
+                    IntStream.range(0, getPartitionCount()).boxed().toList(),
+                    storage,
+                    staging.getPath().resolve(LOG_DOWNLOAD_NAME),
+                    completionListener);
         }
     }
 
@@ -241,17 +244,24 @@ public final class NodeRestore {
 
     /** Fills {@code storage} with {@code partitions}. An archive's entries pass through {@code workDirectory}, which is then deleted. */
     private Map<Integer, StoredPartition> restorePartitions(
-            List<Integer> partitions, CheckpointStorage storage, Path workDirectory, IntConsumer completionListener) throws IOException {
+            List<Integer> partitions, CheckpointStorage storage, Path workDirectory, IntConsumer completionListener)
+            throws IOException {
         Map<Integer, StoredPartition> restored = new ConcurrentHashMap<>();
         try (var download = new LogDownload(workDirectory)) {
             RestorePoint.LogRange log = point.log();
             if (log != null) {
-                download.downloadObjects(new ArchiveLog(source.getStore()), log.firstSequence(), log.lastSequence(), Set.copyOf(partitions));
+                download.downloadObjects(
+                        new ArchiveLog(source.getStore()),
+                        log.firstSequence(),
+                        log.lastSequence(),
+                        Set.copyOf(partitions));
             }
             ParallelTasks.runForEach(partitions, THREAD_COUNT, partition -> {
-                var stored = new StoredPartition(partition, catalog.getPartitionCount(), schema, storage.openPartition(partition));
+                var stored = new StoredPartition(
+                        partition, catalog.getPartitionCount(), schema, storage.openPartition(partition));
                 lostSinceMillis.accumulateAndGet(
-                        new PartitionRestore(source, point, stored).restorePartition(download, computeCutMillis()), Math::min);
+                        new PartitionRestore(source, point, stored).restorePartition(download, computeCutMillis()),
+                        Math::min);
                 restored.put(partition, stored);
                 completionListener.accept(partition);
             });

@@ -25,14 +25,21 @@ record PartitionRestore(BackupTarget source, RestorePoint point, StoredPartition
         long epoch = checkpoint.point().epoch();
         try (PartitionState state = checkpoint.state()) {
             RestorePoint.LogRange log = point.log();
-            var replay = new BackupEntries.Replay(state, checkpoint.point().index(), log == null ? null : log.boundsByPartition().get(partition));
+            var replay = new BackupEntries.Replay(
+                    state,
+                    checkpoint.point().index(),
+                    log == null ? null : log.boundsByPartition().get(partition));
             source.readEntries(point.catalog(), partition, replay::replayChunk);
             download.consumeEntries(partition, entries -> {
                 replay.replayArchivedEntries(entries);
                 limitMemory(state, replay.getLastIndex(), epoch);
             });
             ArchiveHeader fence = point.fence();
-            replay.markRestored(point.catalog().clusterId(), cutMillis, fence == null ? 0 : fence.archiveId(), fence == null ? 0 : fence.sequence());
+            replay.markRestored(
+                    point.catalog().clusterId(),
+                    cutMillis,
+                    fence == null ? 0 : fence.archiveId(),
+                    fence == null ? 0 : fence.sequence());
             writeCheckpoint(state, replay.getLastIndex() + 1, epoch);
             return state.getLostSinceMillis();
         } catch (UncheckedIOException failure) {
@@ -59,7 +66,8 @@ record PartitionRestore(BackupTarget source, RestorePoint point, StoredPartition
     private void writeCheckpoint(PartitionState state, long index, long epoch) throws IOException {
         stored.store()
                 .writeCheckpoint(
-                        new RecoveryPoint(index, Math.max(epoch, state.getEpoch()), RecoveryPoint.EMPTY.configuration()),
+                        new RecoveryPoint(
+                                index, Math.max(epoch, state.getEpoch()), RecoveryPoint.EMPTY.configuration()),
                         state.beginCheckpoint());
         state.completeCheckpoint();
     }

@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  * @param log null for a backup
  * @param fence null unless the restore has fenced an archive
  */
-record RestorePoint(BackupCatalog catalog, @Nullable LogRange log, @Nullable ArchiveHeader fence) {
+record RestorePoint(
+        BackupCatalog catalog,
+        @Nullable LogRange log,
+        @Nullable ArchiveHeader fence) {
     /** The objects that continue the base, and where the cut ends in each partition. */
     record LogRange(long firstSequence, long lastSequence, List<BackupEntries.Bounds> boundsByPartition) {}
 

@@ -7,14 +7,16 @@ import com.nivaro.velocity.storage.backup.BackupCatalog;
 import com.nivaro.velocity.storage.backup.BackupTarget;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /** Which state a restore takes: that of {@code id}, the newest at or before {@code until}, or else the newest. */
-public record RestoreSelection(@Nullable String id, @Nullable Instant until, Fencing fencing) {
-    /** An archive that gets no object for this time counts as stopped. That only guards against a mistake. */
-    private static final Duration QUIET_TIME = Duration.ofSeconds(3);
+public record RestoreSelection(
+        @Nullable String id, @Nullable Instant until, Fencing fencing) {
+    /** An archive counts as stopped if it gets no object for the first time, nor until its latest cut has the second age. That only guards against a mistake. */
+    private static final long MIN_QUIET_MILLIS = 2000;
+
+    private static final long MIN_CUT_AGE_MILLIS = 8000;
 
     /** What a restore does to an archive. */
     public enum Fencing {
@@ -46,13 +48,21 @@ public record RestoreSelection(@Nullable String id, @Nullable Instant until, Fen
         }
         ArchiveHeader fence = log.claimLog(current -> {
             ArchiveHeader last = current == null ? newest : current;
-            // The latest cut is that of the object directly before the fence. It is read only afterwards, so that a running follower can be overtaken.
+            // The latest cut is that of the object directly before the fence. It is read only afterwards, so that a
+            // running follower can be overtaken.
             if (id == null && until == null) {
                 return ArchiveClaims.createFence(
-                        last, BackupCatalog.formatId(Instant.ofEpochMilli(last.latestCut().timeMillis()), last.latestCut().sequence()), true);
+                        last,
+                        BackupCatalog.formatId(
+                                Instant.ofEpochMilli(last.latestCut().timeMillis()),
+                                last.latestCut().sequence()),
+                        true);
             }
             return ArchiveClaims.createFence(
-                    last, point.catalog().getId(), point.log() != null && point.log().lastSequence() == last.latestCut().sequence());
+                    last,
+                    point.catalog().getId(),
+                    point.log() != null
+                            && point.log().lastSequence() == last.latestCut().sequence());
         });
         return (id == null && until == null ? selectInArchive(target, fence) : point).withFence(fence);
     }
@@ -64,12 +74,15 @@ public record RestoreSelection(@Nullable String id, @Nullable Instant until, Fen
                 return new RestorePoint(catalog, null, null);
             }
         }
-        throw new IOException("%s holds no backup from until=%s or earlier; see `velocity backup list`".formatted(target, until));
+        throw new IOException(
+                "%s holds no backup from until=%s or earlier; see `velocity backup list`".formatted(target, until));
     }
 
     private RestorePoint selectInArchive(BackupTarget target, ArchiveHeader newest) throws IOException {
         if (until != null) {
-            long sequence = new ArchiveLog(target.getStore()).findCutUntil(until.toEpochMilli()).sequence();
+            long sequence = new ArchiveLog(target.getStore())
+                    .findCutUntil(until.toEpochMilli())
+                    .sequence();
             return RestorePoint.readCut(target, sequence, "cut from until=%s or earlier".formatted(until));
         }
         if (id == null) {
@@ -78,21 +91,26 @@ public record RestoreSelection(@Nullable String id, @Nullable Instant until, Fen
         if (target.listIds().contains(id)) {
             return selectBackup(target);
         }
-        RestorePoint point = RestorePoint.readCut(target, BackupCatalog.parseSequence(id), "backup or cut with id=" + id);
+        RestorePoint point =
+                RestorePoint.readCut(target, BackupCatalog.parseSequence(id), "backup or cut with id=" + id);
         return point.catalog().getId().equals(id) ? point : selectBackup(target);
     }
 
     private static void requireStopped(ArchiveLog log, ArchiveHeader newest) throws IOException {
         try {
-            Thread.sleep(QUIET_TIME);
+            Thread.sleep(Math.clamp(
+                    newest.latestCut().timeMillis() + MIN_CUT_AGE_MILLIS - System.currentTimeMillis(),
+                    MIN_QUIET_MILLIS,
+                    MIN_CUT_AGE_MILLIS));
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("the command was interrupted");
         }
         if (log.listObjects().lastKey() > newest.sequence()) {
-            throw new IOException(("a running cluster still writes to %s. Give --no-fence to restore a copy, or --fence-running to"
-                            + " replace that cluster. A further node of that cluster needs no restore; start it empty")
-                    .formatted(log));
+            throw new IOException(
+                    ("a running cluster still writes to %s. Give --no-fence to restore a copy, or --fence-running to"
+                                    + " replace that cluster. A further node of that cluster needs no restore; start it empty")
+                            .formatted(log));
         }
     }
 }

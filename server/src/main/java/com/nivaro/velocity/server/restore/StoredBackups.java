@@ -1,25 +1,25 @@
 package com.nivaro.velocity.server.restore;
 
-import java.util.stream.LongStream;
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.NavigableSet;
-import java.util.Map;
-import java.util.Set;
-import com.nivaro.velocity.storage.backup.ParallelTasks;
+import com.nivaro.velocity.server.backup.BackupSummary;
 import com.nivaro.velocity.storage.archive.ArchiveHeader;
 import com.nivaro.velocity.storage.archive.ArchiveLog;
-import com.nivaro.velocity.server.backup.BackupSummary;
 import com.nivaro.velocity.storage.backup.BackupTarget;
 import com.nivaro.velocity.storage.backup.BackupVerifier;
 import com.nivaro.velocity.storage.backup.DirectoryStore;
 import com.nivaro.velocity.storage.backup.ObjectStore;
+import com.nivaro.velocity.storage.backup.ParallelTasks;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists, verifies and prunes the backups in a directory or a bucket. It needs no cluster. */
@@ -54,7 +54,9 @@ public final class StoredBackups {
         }
         ArchiveHeader newest = new ArchiveLog(target.getStore()).findNewest();
         if (newest != null && newest.latestCut().sequence() > 0) {
-            backups.add(BackupSummary.fromCatalog(RestorePoint.readCut(target, newest.latestCut().sequence(), "latest cut").catalog()));
+            backups.add(BackupSummary.fromCatalog(
+                    RestorePoint.readCut(target, newest.latestCut().sequence(), "latest cut")
+                            .catalog()));
         }
         return backups;
     }

@@ -1,6 +1,5 @@
 package com.nivaro.velocity.server.security;
 
-import com.nivaro.velocity.protocol.frame.ArchiveReport;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataCommand;
@@ -12,6 +11,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.AppendBody;
+import com.nivaro.velocity.protocol.frame.ArchiveReport;
 import com.nivaro.velocity.protocol.frame.BackupTicket;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.ReadBounds;
@@ -84,8 +84,10 @@ public final class FrameAuthorizer {
             if (access == Access.ADMINISTER_CLUSTER) {
                 security.requireAccess(caller, access, Principal.ALL_STREAMS, describeOperation(type));
                 // An archive sends hundreds of requests per second, so only its first read and its claims are audited.
-                if (type != FrameType.REPORT_ARCHIVE || ArchiveReport.read(reader).action() != ArchiveReport.Action.ADVANCE) {
-                    security.recordAdminAction(caller, describeOperation(type), describeAction(type, partition, reader));
+                if (type != FrameType.REPORT_ARCHIVE
+                        || ArchiveReport.read(reader).action() != ArchiveReport.Action.ADVANCE) {
+                    security.recordAdminAction(
+                            caller, describeOperation(type), describeAction(type, partition, reader));
                 }
                 if (type == FrameType.READ_LOG) {
                     unconditionalTypes.add(type);

@@ -2,11 +2,9 @@ package com.nivaro.velocity.server.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
-import java.util.Set;
-import com.nivaro.velocity.protocol.SchemaSource;
-import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.MetadataCommand;
+import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.restore.NodeRestore;
 import com.nivaro.velocity.server.restore.RestoreSelection;
@@ -15,7 +13,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -37,12 +37,20 @@ final class ArchiveFixture implements AutoCloseable {
 
     /** Gives every decision {@code durability: archive}, and returns once all partitions have that schema. */
     void archiveAllDecisions() {
-        String text = client.getMetadata().schemas().getLast().text().replaceAll("( +)target: event.*", "$1target: event\n$1durability: archive");
-        client.submitMetadataCommand(new MetadataCommand.ApplySchema(1, "schema", new SchemaSource(text, false), Set.of()), false);
+        String text = client.getMetadata()
+                .schemas()
+                .getLast()
+                .text()
+                .replaceAll("( +)target: event.*", "$1target: event\n$1durability: archive");
+        client.submitMetadataCommand(
+                new MetadataCommand.ApplySchema(1, "schema", new SchemaSource(text, false), Set.of()), false);
         for (int partition = 0; partition < client.getLayout().getPartitionCount(); partition++) {
             int changedPartition = partition;
             InProcessCluster.waitUntil(
-                    "the partition has the schema", () -> client.readSchemaRevisionAsync(changedPartition, 1, Duration.ofMinutes(1)).join() > 1);
+                    "the partition has the schema",
+                    () -> client.readSchemaRevisionAsync(changedPartition, 1, Duration.ofMinutes(1))
+                                    .join()
+                            > 1);
         }
     }
 
@@ -54,10 +62,14 @@ final class ArchiveFixture implements AutoCloseable {
     InProcessCluster restoreCluster(@Nullable Instant until, RestoreSelection.Fencing fencing) throws IOException {
         NodeRestore restore = openArchive(until, fencing);
         UUID clusterId = restore.createClusterId();
-        assertThat(openArchive(until, fencing).createClusterId().toString()).endsWith(clusterId.toString().substring(24));
+        assertThat(openArchive(until, fencing).createClusterId().toString())
+                .endsWith(clusterId.toString().substring(24));
         Path restoredDirectory = Files.createDirectory(directory.resolve(clusterId.toString()));
         var restored = new InProcessCluster(restoredDirectory, "", clusterId);
-        Files.copy(directory.resolve("source/secret"), restoredDirectory.resolve("secret"), StandardCopyOption.REPLACE_EXISTING);
+        Files.copy(
+                directory.resolve("source/secret"),
+                restoredDirectory.resolve("secret"),
+                StandardCopyOption.REPLACE_EXISTING);
         for (int nodeId : InProcessCluster.NODE_IDS) {
             restore.restoreNode(restored.loadConfig(nodeId), _ -> {});
         }

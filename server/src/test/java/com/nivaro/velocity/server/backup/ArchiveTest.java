@@ -10,6 +10,7 @@ import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.archive.ArchiveEnd;
 import com.nivaro.velocity.server.restore.RestoreSelection.Fencing;
 import com.nivaro.velocity.server.restore.StoredBackups;
+import com.nivaro.velocity.storage.archive.ArchiveHeader;
 import com.nivaro.velocity.storage.archive.ArchiveLog;
 import com.nivaro.velocity.storage.backup.DirectoryStore;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Locale;
 import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -52,24 +54,34 @@ final class ArchiveTest {
                     requiredRefunds = traffic.waitForRefunds(100);
                     cutMillis = follower.waitForCut();
                     follower.waitForCut();
-                    assertThat(follower.messages).contains("retrying: the store is down").noneMatch(message -> message.contains("base"));
+                    assertThat(follower.messages)
+                            .contains("retrying: the store is down")
+                            .noneMatch(message -> message.contains("base"));
                 }
             }
             fixture.cluster.stopAllNodes();
 
             Instant until = Instant.ofEpochMilli(cutMillis);
-            assertThat(fixture.openArchive(until, Fencing.NONE).getSummary().cutTime()).isEqualTo(until);
-            assertThat(new StoredBackups(fixture.target).verifyBackups(null).problems()).isEmpty();
+            assertThat(fixture.openArchive(until, Fencing.NONE).getSummary().cutTime())
+                    .isEqualTo(until);
+            assertThat(new StoredBackups(fixture.target).verifyBackups(null).problems())
+                    .isEmpty();
             try (InProcessCluster restored = fixture.restoreCluster(until, Fencing.NONE);
                     VelocityClient client = restored.connectClient()) {
                 traffic.assertConsistent(client, requiredRefunds);
                 assertThat(isBehind(client)).isFalse();
             }
 
-            Path object = fixture.target.resolve("log/0000000000000003");
+            var newest = (ArchiveHeader.Entries) new ArchiveLog(new DirectoryStore(fixture.target))
+                    .findNewest()
+                    .body();
+            Path object = fixture.target.resolve(
+                    "log/" + String.format(Locale.ROOT, "%016d", newest.base().firstSequence()));
             Files.delete(object);
-            assertThat(new StoredBackups(fixture.target).verifyBackups(null).problems()).containsExactly(object + " is missing");
-            assertThatThrownBy(() -> fixture.restoreCluster(until, Fencing.NONE)).hasMessage(object + " is missing");
+            assertThat(new StoredBackups(fixture.target).verifyBackups(null).problems())
+                    .containsExactly(object + " is missing");
+            assertThatThrownBy(() -> fixture.restoreCluster(until, Fencing.NONE))
+                    .hasMessage(object + " is missing");
         }
     }
 
@@ -79,8 +91,10 @@ final class ArchiveTest {
                 var follower = new RunningFollower(fixture.cluster, fixture.target)) {
             fixture.client.append(STREAM, PaymentTraffic.createCharge(1));
             follower.waitForCut();
-            assertThatThrownBy(() -> fixture.openArchive(null, Fencing.IF_STOPPED)).hasMessageContaining("--fence-running");
-            assertThatThrownBy(() -> new StoredBackups(fixture.target).pruneBackups(1)).hasMessageContaining("is an archive");
+            assertThatThrownBy(() -> fixture.openArchive(null, Fencing.IF_STOPPED))
+                    .hasMessageContaining("--fence-running");
+            assertThatThrownBy(() -> new StoredBackups(fixture.target).pruneBackups(1))
+                    .hasMessageContaining("is an archive");
 
             try (InProcessCluster restored = fixture.restoreCluster(null, Fencing.ALWAYS);
                     VelocityClient client = restored.connectClient()) {
@@ -89,9 +103,13 @@ final class ArchiveTest {
                 assertRefused(restored, directory.resolve("other"), "the cluster has another archive");
 
                 try (var successor = new RunningFollower(restored, fixture.target)) {
-                    assertThat(client.append(STREAM, PaymentTraffic.createCharge(1)).isDuplicate()).isTrue();
+                    assertThat(client.append(STREAM, PaymentTraffic.createCharge(1))
+                                    .isDuplicate())
+                            .isTrue();
                     successor.waitForCut();
-                    assertThat(fixture.openArchive(null, Fencing.NONE).getSummary().clusterId())
+                    assertThat(fixture.openArchive(null, Fencing.NONE)
+                                    .getSummary()
+                                    .clusterId())
                             .isEqualTo(client.getLayout().getClusterId());
                     assertRefused(fixture.cluster, fixture.target, "belongs to cluster_id");
 
@@ -123,10 +141,13 @@ final class ArchiveTest {
             fixture.cluster.startAllNodes();
 
             var log = new ArchiveLog(new DirectoryStore(fixture.target));
-            try (var follower = new RunningFollower(fixture.cluster, fixture.target, Duration.ZERO, Duration.ofMinutes(1), 1)) {
+            try (var follower =
+                    new RunningFollower(fixture.cluster, fixture.target, Duration.ZERO, Duration.ofMinutes(1), 1)) {
                 follower.waitForCut();
                 assertThat(follower.messages).anyMatch(message -> message.contains("no longer have the entries"));
-                waitUntil("the first base's log is pruned", () -> Files.notExists(fixture.target.resolve("log/0000000000000003")));
+                waitUntil(
+                        "the first base's log is pruned",
+                        () -> Files.notExists(fixture.target.resolve("log/0000000000000003")));
             }
             fixture.cluster.stopAllNodes();
 
@@ -146,7 +167,8 @@ final class ArchiveTest {
         return client.getStatus().problems().stream().anyMatch(problem -> problem.startsWith("the archive is"));
     }
 
-    private static void assertRefused(InProcessCluster cluster, Path target, String expectedMessage) throws IOException {
+    private static void assertRefused(InProcessCluster cluster, Path target, String expectedMessage)
+            throws IOException {
         try (var follower = new RunningFollower(cluster, target)) {
             assertThat(follower.waitForFailure()).hasMessageContaining(expectedMessage);
         }

@@ -62,23 +62,35 @@ final class ArchivedDecisionTest {
 
                     try (var successor = new RunningFollower(restored, fixture.target, Duration.ofMinutes(5))) {
                         successor.waitForCut();
-                        assertThat(restoredClient.decide(STREAM, createRefund(-1, 1)).approved()).isFalse();
-                        assertThat(restoredClient.decide(STREAM, createRefund(2, 2)).replayed()).isTrue();
-                        assertThat(restoredClient.decide(STREAM, createRefund(-3, 3)).approved()).isTrue();
+                        assertThat(restoredClient
+                                        .decide(STREAM, createRefund(-1, 1))
+                                        .approved())
+                                .isFalse();
+                        assertThat(restoredClient
+                                        .decide(STREAM, createRefund(2, 2))
+                                        .replayed())
+                                .isTrue();
+                        assertThat(restoredClient
+                                        .decide(STREAM, createRefund(-3, 3))
+                                        .approved())
+                                .isTrue();
                     }
                     assertHidden(fixture, 3, 2);
-                    assertThat(!lost.isDone() || lost.isCompletedExceptionally()).isTrue();
+                    assertThat(!lost.isDone() || lost.isCompletedExceptionally())
+                            .isTrue();
                 }
             }
             fixture.cluster.stopAllNodes();
 
-            try (InProcessCluster restored = fixture.restoreCluster(Instant.ofEpochMilli(earlyCutMillis), Fencing.ALWAYS);
+            try (InProcessCluster restored =
+                            fixture.restoreCluster(Instant.ofEpochMilli(earlyCutMillis), Fencing.ALWAYS);
                     VelocityClient restoredClient = restored.connectClient();
                     var successor = new RunningFollower(restored, fixture.target, Duration.ofMinutes(5))) {
                 successor.waitForCut();
                 assertRefused(restoredClient, 4, ErrorCode.RESTORE_NOT_ACCEPTED);
                 restoredClient.acceptRestore();
-                assertThat(restoredClient.decide(STREAM, createRefund(4, 4)).approved()).isTrue();
+                assertThat(restoredClient.decide(STREAM, createRefund(4, 4)).approved())
+                        .isTrue();
             }
         }
     }
@@ -86,24 +98,34 @@ final class ArchivedDecisionTest {
     /** Returns once the refund is made. */
     private static CompletableFuture<DecisionResult> startRefund(VelocityClient client, int number) {
         CompletableFuture<DecisionResult> result = client.decideAsync(STREAM, createRefund(number, number));
-        waitUntil("the refund is made", () -> Long.valueOf(number)
-                .equals(client.readEvent(STREAM, "card-" + number, "charge-" + number, ReadOptions.DEFAULTS).event().fields().get("refunded")));
+        waitUntil(
+                "the refund is made",
+                () -> Long.valueOf(number)
+                        .equals(client.readEvent(STREAM, "card-" + number, "charge-" + number, ReadOptions.DEFAULTS)
+                                .event()
+                                .fields()
+                                .get("refunded")));
         return result;
     }
 
     private static void assertHidden(ArchiveFixture fixture, int number, int visibleCount) {
         assertThat(fixture.client.readOutcomes(STREAM, null).outcomes()).hasSize(visibleCount);
-        try (VelocityClient client = fixture.cluster.createClientBuilder().timeout(Duration.ofSeconds(1)).build()) {
-            assertThatThrownBy(() -> client.findOutcome(STREAM, "refund", "refund-" + number)).isInstanceOf(VelocityException.class);
-            assertThatThrownBy(() -> client.decide(STREAM, createRefund(number, number))).isInstanceOf(VelocityException.class);
+        try (VelocityClient client = fixture.cluster
+                .createClientBuilder()
+                .timeout(Duration.ofSeconds(1))
+                .build()) {
+            assertThatThrownBy(() -> client.findOutcome(STREAM, "refund", "refund-" + number))
+                    .isInstanceOf(VelocityException.class);
+            assertThatThrownBy(() -> client.decide(STREAM, createRefund(number, number)))
+                    .isInstanceOf(VelocityException.class);
         }
     }
 
     /** A binding that the client has sent twice turns one refusal into {@code no_quorum}. */
     private static void assertRefused(VelocityClient client, int number, ErrorCode expectedCode) {
         waitUntil("the refund gets a final refusal", () -> {
-            VelocityException refusal = assertThrows(
-                    VelocityException.class, () -> client.decide(STREAM, createRefund(number, number)));
+            VelocityException refusal =
+                    assertThrows(VelocityException.class, () -> client.decide(STREAM, createRefund(number, number)));
             assertThat(refusal.getCode()).isIn(expectedCode, ErrorCode.NO_QUORUM);
             return refusal.getCode() == expectedCode;
         });

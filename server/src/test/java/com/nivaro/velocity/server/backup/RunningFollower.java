@@ -41,7 +41,8 @@ final class RunningFollower implements AutoCloseable {
     RunningFollower(InProcessCluster cluster, Path target, Duration retention, Duration maxLag, long maxLogBytes) {
         log = new ArchiveLog(new DirectoryStore(target));
         client = cluster.connectClient();
-        var options = new ArchiveFollower.Options(new BackupRun.Options(null, 1L << 40, messages::add), retention, maxLag, maxLogBytes);
+        var options = new ArchiveFollower.Options(
+                new BackupRun.Options(null, 1L << 40, messages::add), retention, maxLag, maxLogBytes);
         var follower = new ArchiveFollower(client, new BackupTarget(createUnreliableStore()), options);
         thread = Thread.ofPlatform().start(() -> {
             try {
@@ -91,15 +92,16 @@ final class RunningFollower implements AutoCloseable {
     }
 
     private ObjectStore createUnreliableStore() {
-        return (ObjectStore) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
-            if (isStoreDown && method.getExceptionTypes().length > 0) {
-                throw new ObjectStoreException("the store is down", null);
-            }
-            try {
-                return method.invoke(log.store(), arguments);
-            } catch (InvocationTargetException cause) {
-                throw cause.getCause();
-            }
-        });
+        return (ObjectStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
+                    if (isStoreDown && method.getExceptionTypes().length > 0) {
+                        throw new ObjectStoreException("the store is down", null);
+                    }
+                    try {
+                        return method.invoke(log.store(), arguments);
+                    } catch (InvocationTargetException cause) {
+                        throw cause.getCause();
+                    }
+                });
     }
 }

@@ -28,14 +28,17 @@ public final class ArchiveClaims {
      *
      * @throws IllegalStateException if it must not use this archive
      */
-    public static Claim createFollowerClaim(@Nullable ArchiveHeader newest, Cluster cluster, List<LogPosition> positions) {
+    public static Claim createFollowerClaim(
+            @Nullable ArchiveHeader newest, Cluster cluster, List<LogPosition> positions) {
         requireOwnArchive(newest, cluster);
         if (newest == null) {
             return new Claim(CutReference.NONE, new Entries(cluster.clusterId, false, positions, null, null));
         }
         if (newest.body() instanceof Entries entries) {
             return new Claim(
-                    cluster.isExpectedByAll ? newest.latestCut() : newest.latestCut().toIncomplete(),
+                    cluster.isExpectedByAll
+                            ? newest.latestCut()
+                            : newest.latestCut().toIncomplete(),
                     new Entries(cluster.clusterId, entries.resumesDecisions(), entries.ends(), entries.base(), null));
         }
         boolean resumesDecisions = newest.body() instanceof Fence fence && fence.resumesDecisions();
@@ -47,13 +50,17 @@ public final class ArchiveClaims {
         if (newest.body() instanceof Fence fence && fence.restoredId().equals(restoredId)) {
             return null;
         }
-        return new Claim(newest.latestCut().toIncomplete(), new Fence(restoredId, isLatestCut && newest.latestCut().isComplete()));
+        return new Claim(
+                newest.latestCut().toIncomplete(),
+                new Fence(restoredId, isLatestCut && newest.latestCut().isComplete()));
     }
 
     /** Returns null if the archive has been ended already. Throws like {@link #createFollowerClaim}. */
     public static @Nullable Claim createEnd(ArchiveHeader newest, Cluster cluster) {
         requireOwnArchive(newest, cluster);
-        return newest.body() instanceof End ? null : new Claim(newest.latestCut().toIncomplete(), new End(cluster.clusterId));
+        return newest.body() instanceof End
+                ? null
+                : new Claim(newest.latestCut().toIncomplete(), new End(cluster.clusterId));
     }
 
     private static void requireOwnArchive(@Nullable ArchiveHeader newest, Cluster cluster) {
@@ -73,7 +80,11 @@ public final class ArchiveClaims {
             throw new IllegalStateException(
                     ("the archive %s, so cluster_id=%s may not write to it. If this cluster is to go on all the same, run"
                                     + " `velocity backup unfollow --force`, and follow a new target")
-                            .formatted(ownerId == null ? "has been fenced by a restore" : "belongs to cluster_id=" + ownerId, cluster.clusterId));
+                            .formatted(
+                                    ownerId == null
+                                            ? "has been fenced by a restore"
+                                            : "belongs to cluster_id=" + ownerId,
+                                    cluster.clusterId));
         }
     }
 }

@@ -14,12 +14,16 @@ import java.util.List;
  * @param schemas empty if they are those of the base
  */
 public record ArchiveCut(
-        long timeMillis, long commandTimeMillis, List<BackupEntries.Bounds> boundsByPartition, List<SchemaSource> schemas) {
+        long timeMillis,
+        long commandTimeMillis,
+        List<BackupEntries.Bounds> boundsByPartition,
+        List<SchemaSource> schemas) {
     static ArchiveCut read(ByteReader in) {
         return new ArchiveCut(
                 in.readVarLong(),
                 in.readVarLong(),
-                in.readList(_ -> new BackupEntries.Bounds(in.readVarLong(), in.readVarLong(), in.readVarLong(), in.readVarLong())),
+                in.readList(_ -> new BackupEntries.Bounds(
+                        in.readVarLong(), in.readVarLong(), in.readVarLong(), in.readVarLong())),
                 in.readList(SchemaSource::read));
     }
 

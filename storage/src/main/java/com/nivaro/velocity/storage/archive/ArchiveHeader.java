@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param writerId random for each claim
  * @param latestCut the newest cut in this or an earlier object
  */
-public record ArchiveHeader(long sequence, long claimSequence, long writerId, long archiveId, CutReference latestCut, Body body) {
+public record ArchiveHeader(
+        long sequence, long claimSequence, long writerId, long archiveId, CutReference latestCut, Body body) {
     private static final int FORMAT_VERSION = 1;
     private static final int ENTRIES_CODE = 1;
     private static final int FENCE_CODE = 2;
@@ -53,7 +54,11 @@ public record ArchiveHeader(long sequence, long claimSequence, long writerId, lo
      * @param base null until a backup has completed since the last gap in the log
      */
     public record Entries(
-            UUID clusterId, boolean resumesDecisions, List<LogPosition> ends, @Nullable Base base, @Nullable ArchiveCut cut)
+            UUID clusterId,
+            boolean resumesDecisions,
+            List<LogPosition> ends,
+            @Nullable Base base,
+            @Nullable ArchiveCut cut)
             implements Body {}
 
     /**
@@ -68,7 +73,8 @@ public record ArchiveHeader(long sequence, long claimSequence, long writerId, lo
 
     /** Returns the header of this writer's next object. */
     public ArchiveHeader createNext(Entries entries) {
-        CutReference cut = entries.cut == null ? latestCut : new CutReference(sequence + 1, entries.cut.timeMillis(), true);
+        CutReference cut =
+                entries.cut == null ? latestCut : new CutReference(sequence + 1, entries.cut.timeMillis(), true);
         return new ArchiveHeader(sequence + 1, claimSequence, writerId, archiveId, cut, entries);
     }
 
@@ -76,7 +82,8 @@ public record ArchiveHeader(long sequence, long claimSequence, long writerId, lo
         var in = new ByteReader(encoded);
         int version = in.readByte();
         if (version != FORMAT_VERSION) {
-            throw new MalformedDataException("format version=%s, but this release reads %s".formatted(version, FORMAT_VERSION));
+            throw new MalformedDataException(
+                    "format version=%s, but this release reads %s".formatted(version, FORMAT_VERSION));
         }
         var header = new ArchiveHeader(
                 in.readVarLong(),
@@ -90,12 +97,16 @@ public record ArchiveHeader(long sequence, long claimSequence, long writerId, lo
     }
 
     public byte[] encode() {
-        ByteWriter out = new ByteWriter().writeByte(FORMAT_VERSION).writeVarLong(sequence).writeVarLong(claimSequence);
+        ByteWriter out = new ByteWriter()
+                .writeByte(FORMAT_VERSION)
+                .writeVarLong(sequence)
+                .writeVarLong(claimSequence);
         out.writeLong(writerId).writeLong(archiveId);
         out.writeVarLong(latestCut.sequence).writeVarLong(latestCut.timeMillis).writeBoolean(latestCut.isComplete);
         switch (body) {
             case Entries entries -> writeEntries(entries, out.writeByte(ENTRIES_CODE));
-            case Fence fence -> out.writeByte(FENCE_CODE).writeString(fence.restoredId).writeBoolean(fence.resumesDecisions);
+            case Fence fence ->
+                out.writeByte(FENCE_CODE).writeString(fence.restoredId).writeBoolean(fence.resumesDecisions);
             case End end -> writeClusterId(end.clusterId, out.writeByte(END_CODE));
         }
         return out.toByteArray();
@@ -109,7 +120,9 @@ public record ArchiveHeader(long sequence, long claimSequence, long writerId, lo
                         new UUID(in.readLong(), in.readLong()),
                         in.readBoolean(),
                         in.readList(_ -> new LogPosition(in.readVarLong(), in.readVarLong())),
-                        in.readBoolean() ? new Base(in.readString(), in.readVarLong(), in.readVarLong(), in.readVarLong()) : null,
+                        in.readBoolean()
+                                ? new Base(in.readString(), in.readVarLong(), in.readVarLong(), in.readVarLong())
+                                : null,
                         in.readBoolean() ? ArchiveCut.read(in) : null);
             case FENCE_CODE -> new Fence(in.readString(), in.readBoolean());
             case END_CODE -> new End(new UUID(in.readLong(), in.readLong()));
@@ -120,11 +133,15 @@ public record ArchiveHeader(long sequence, long claimSequence, long writerId, lo
     private static void writeEntries(Entries entries, ByteWriter out) {
         writeClusterId(entries.clusterId, out);
         out.writeBoolean(entries.resumesDecisions)
-                .writeList(entries.ends, (end, _) -> out.writeVarLong(end.index()).writeVarLong(end.epoch()));
+                .writeList(
+                        entries.ends, (end, _) -> out.writeVarLong(end.index()).writeVarLong(end.epoch()));
         Base base = entries.base;
         out.writeBoolean(base != null);
         if (base != null) {
-            out.writeString(base.id).writeVarLong(base.firstSequence).writeVarLong(base.schemaRevision).writeVarLong(base.timeMillis);
+            out.writeString(base.id)
+                    .writeVarLong(base.firstSequence)
+                    .writeVarLong(base.schemaRevision)
+                    .writeVarLong(base.timeMillis);
         }
         out.writeBoolean(entries.cut != null);
         if (entries.cut != null) {

@@ -100,7 +100,10 @@ public record ArchiveLog(ObjectStore store) {
 
     /** Returns false if another writer has that number. A call that has thrown may be repeated. */
     public boolean tryAppend(ArchiveHeader header, List<LogSection> sections) throws IOException {
-        var content = new ByteArrayOutputStream(sections.stream().mapToInt(section -> section.entries().length + 40).sum() + 4096);
+        var content = new ByteArrayOutputStream(sections.stream()
+                        .mapToInt(section -> section.entries().length + 40)
+                        .sum()
+                + 4096);
         List<byte[]> chunks = new ArrayList<>(List.of(header.encode()));
         sections.forEach(section -> chunks.add(section.encode()));
         ChunkFile.writeChunks(content, chunks);
@@ -119,7 +122,12 @@ public record ArchiveLog(ObjectStore store) {
             long sequence = newest == null ? 1 : newest.sequence() + 1;
             long archiveId = newest == null ? RANDOM.nextLong(1, Long.MAX_VALUE) : newest.archiveId();
             var header = new ArchiveHeader(
-                    sequence, sequence, RANDOM.nextLong(), archiveId, Objects.requireNonNull(claim).latestCut, claim.body);
+                    sequence,
+                    sequence,
+                    RANDOM.nextLong(),
+                    archiveId,
+                    Objects.requireNonNull(claim).latestCut,
+                    claim.body);
             if (!tryAppend(header, List.of())) {
                 newest = readHeader(sequence);
             } else if (listObjects().lastKey() == sequence) {
@@ -133,16 +141,21 @@ public record ArchiveLog(ObjectStore store) {
 
     /** Deletes the objects from {@code firstSequence} to before {@code endSequence}, except claims. */
     public void deleteObjects(long firstSequence, long endSequence) throws IOException {
-        NavigableSet<Long> sequences = listObjects().navigableKeySet().subSet(firstSequence, true, Math.max(firstSequence, endSequence), false);
+        NavigableSet<Long> sequences = listObjects()
+                .navigableKeySet()
+                .subSet(firstSequence, true, Math.max(firstSequence, endSequence), false);
         List<Long> deleted = new ArrayList<>();
         for (Long last = sequences.lower(endSequence); last != null; ) {
             long claimSequence = readHeader(last).claimSequence();
-            for (Long sequence = last; sequence != null && sequence > claimSequence; sequence = sequences.lower(sequence)) {
+            for (Long sequence = last;
+                    sequence != null && sequence > claimSequence;
+                    sequence = sequences.lower(sequence)) {
                 deleted.add(sequence);
             }
             last = sequences.lower(claimSequence);
         }
-        ParallelTasks.runForEach(deleted.reversed(), DELETION_THREAD_COUNT, sequence -> store.deleteObject(formatName(sequence)));
+        ParallelTasks.runForEach(
+                deleted.reversed(), DELETION_THREAD_COUNT, sequence -> store.deleteObject(formatName(sequence)));
     }
 
     @Override

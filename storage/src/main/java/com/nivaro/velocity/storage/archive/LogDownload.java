@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.archive;
 
+import com.nivaro.velocity.protocol.codec.Hashes;
 import com.nivaro.velocity.storage.backup.ParallelTasks;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
@@ -21,7 +22,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
-import com.nivaro.velocity.protocol.codec.Hashes;
 
 /** A range of the log, split into one temporary file per partition, because each object has entries of all of them. */
 public final class LogDownload implements Closeable {
@@ -38,11 +38,14 @@ public final class LogDownload implements Closeable {
     }
 
     /** Throws if an object is missing or damaged, or if a partition's entries have a gap. */
-    public void downloadObjects(ArchiveLog log, long firstSequence, long lastSequence, Set<Integer> partitions) throws IOException {
+    public void downloadObjects(ArchiveLog log, long firstSequence, long lastSequence, Set<Integer> partitions)
+            throws IOException {
         for (long start = firstSequence; start <= lastSequence; start += THREAD_COUNT) {
             Map<Long, ArchiveLog.Content> objects = new ConcurrentSkipListMap<>();
             ParallelTasks.runForEach(
-                    LongStream.rangeClosed(start, Math.min(lastSequence, start + THREAD_COUNT - 1)).boxed().toList(),
+                    LongStream.rangeClosed(start, Math.min(lastSequence, start + THREAD_COUNT - 1))
+                            .boxed()
+                            .toList(),
                     THREAD_COUNT,
                     sequence -> objects.put(sequence, log.readContent(sequence)));
             Map<Integer, List<byte[]>> entriesByPartition = new HashMap<>();
@@ -51,10 +54,16 @@ public final class LogDownload implements Closeable {
                     Long lastIndex = lastIndexByPartition.put(section.partition(), section.lastIndex());
                     if (lastIndex != null && lastIndex != section.afterIndex()) {
                         throw new DamagedStoreException("%s continues partition=%s after index=%s, expected %s"
-                                .formatted(log.formatLocation(content.header().sequence()), section.partition(), section.afterIndex(), lastIndex));
+                                .formatted(
+                                        log.formatLocation(content.header().sequence()),
+                                        section.partition(),
+                                        section.afterIndex(),
+                                        lastIndex));
                     }
                     if (partitions.contains(section.partition())) {
-                        entriesByPartition.computeIfAbsent(section.partition(), _ -> new ArrayList<>()).add(section.entries());
+                        entriesByPartition
+                                .computeIfAbsent(section.partition(), _ -> new ArrayList<>())
+                                .add(section.entries());
                     }
                 }
             }

@@ -103,7 +103,8 @@ public record DirectoryStore(Path root) implements ObjectStore {
     public void deleteUnfinishedWrites() throws IOException {
         for (String name : listObjects("").keySet()) {
             if (name.startsWith(UNFINISHED_PREFIX) && name.endsWith(UNFINISHED_SUFFIX)) {
-                if (root.resolve(name).toFile().lastModified() < System.currentTimeMillis() - MIN_UNFINISHED_AGE_MILLIS) {
+                if (root.resolve(name).toFile().lastModified()
+                        < System.currentTimeMillis() - MIN_UNFINISHED_AGE_MILLIS) {
                     Files.deleteIfExists(root.resolve(name));
                 }
             }

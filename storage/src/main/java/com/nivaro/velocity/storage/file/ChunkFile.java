@@ -1,6 +1,5 @@
 package com.nivaro.velocity.storage.file;
 
-import java.util.function.Predicate;
 import com.nivaro.velocity.protocol.codec.LittleEndian;
 import java.io.EOFException;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 
 /**

@@ -52,7 +52,8 @@ final class ArchiveLogTest {
         });
 
         assertThat(claim.latestCut().timeMillis()).isEqualTo(40);
-        assertThat(log.tryAppend(createCut(overtaking.getFirst(), 50), List.of())).isFalse();
+        assertThat(log.tryAppend(createCut(overtaking.getFirst(), 50), List.of()))
+                .isFalse();
     }
 
     @Test

@@ -1,21 +1,21 @@
 package com.nivaro.velocity.storage.archive;
 
-import java.util.stream.IntStream;
-import java.util.TreeMap;
-import java.nio.charset.StandardCharsets;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.nivaro.velocity.storage.archive.ArchiveHeader.CutReference;
 import com.nivaro.velocity.storage.archive.ArchiveHeader.Entries;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,17 +51,34 @@ final class ArchiveModel {
     }
 
     /** What a cut holds. {@code approval} indexes {@link State#approvals}, and {@code version} counts the changes of the schema.
- * An operator has accepted the loss of the approvals of the clusters before {@code acceptedIndex}. */
+     * An operator has accepted the loss of the approvals of the clusters before {@code acceptedIndex}. */
     private record Data(int version, int approval, boolean isArchived, Guard guard, int acceptedIndex) {}
 
     /** {@code header} is its last object, or null once another writer has followed. {@code stored} is a cut that it has yet to report. */
-    private record Follower(@Nullable ArchiveHeader header, @Nullable Data stored) {}
+    private record Follower(
+            @Nullable ArchiveHeader header, @Nullable Data stored) {}
 
     /** {@code heldVersion} is that of the last weakening of the schema that the archive lacks, or 0. */
     private record Cluster(
-            Data data, int heldVersion, boolean hasArchive, long fence, boolean isAccepted, @Nullable Follower follower) {
+            Data data,
+            int heldVersion,
+            boolean hasArchive,
+            long fence,
+            boolean isAccepted,
+            @Nullable Follower follower) {
         Cluster withData(int approval, boolean isArchived, Guard guard) {
-            return new Cluster(new Data(data.version + (isArchived == data.isArchived ? 0 : 1), approval, isArchived, guard, data.acceptedIndex), heldVersion, hasArchive, fence, isAccepted, follower);
+            return new Cluster(
+                    new Data(
+                            data.version + (isArchived == data.isArchived ? 0 : 1),
+                            approval,
+                            isArchived,
+                            guard,
+                            data.acceptedIndex),
+                    heldVersion,
+                    hasArchive,
+                    fence,
+                    isAccepted,
+                    follower);
         }
 
         Cluster withArchive(int newHeldVersion, boolean newHasArchive, @Nullable Follower newFollower) {
@@ -83,25 +100,38 @@ final class ArchiveModel {
         State withAcknowledgement(int approval) {
             return approval == NO_APPROVAL
                     ? this
-                    : new State(newest, cuts, clusters, replaceElement(approvals, approval, old -> new Approval(old.clusterIndex, old.acceptedIndex, old.isGuaranteed, true)));
+                    : new State(
+                            newest,
+                            cuts,
+                            clusters,
+                            replaceElement(
+                                    approvals,
+                                    approval,
+                                    old -> new Approval(old.clusterIndex, old.acceptedIndex, old.isGuaranteed, true)));
         }
 
         State stopOvertakenFollowers() {
-            return new State(newest, cuts, clusters.stream().map(this::stopIfOvertaken).toList(), approvals);
+            return new State(
+                    newest, cuts, clusters.stream().map(this::stopIfOvertaken).toList(), approvals);
         }
 
         private Cluster stopIfOvertaken(Cluster cluster) {
             Follower follower = cluster.follower;
             return follower == null || newest.equals(follower.header)
                     ? cluster
-                    : cluster.withArchive(cluster.heldVersion, cluster.hasArchive, follower.stored == null ? null : new Follower(null, follower.stored));
+                    : cluster.withArchive(
+                            cluster.heldVersion,
+                            cluster.hasArchive,
+                            follower.stored == null ? null : new Follower(null, follower.stored));
         }
 
         boolean paysTwice() {
-            List<Approval> paid = approvals.stream().filter(Approval::isAcknowledged).toList();
+            List<Approval> paid =
+                    approvals.stream().filter(Approval::isAcknowledged).toList();
             return IntStream.range(0, paid.size())
                     .anyMatch(later -> paid.get(later).isGuaranteed
-                            && paid.subList(0, later).stream().anyMatch(earlier -> earlier.clusterIndex >= paid.get(later).acceptedIndex));
+                            && paid.subList(0, later).stream()
+                                    .anyMatch(earlier -> earlier.clusterIndex >= paid.get(later).acceptedIndex));
         }
     }
 
@@ -130,7 +160,11 @@ final class ArchiveModel {
         for (boolean isArchived : List.of(true, false)) {
             var data = new Data(0, NO_APPROVAL, isArchived, Guard.OPEN, 0);
             var header = new ArchiveHeader(1, 0, 0, ARCHIVE_ID, new CutReference(1, 0, true), createEntries(0, false));
-            queue.add(new State(header, Map.of(1L, data), List.of(new Cluster(data, 0, true, 0, false, new Follower(header, null))), List.of()));
+            queue.add(new State(
+                    header,
+                    Map.of(1L, data),
+                    List.of(new Cluster(data, 0, true, 0, false, new Follower(header, null))),
+                    List.of()));
             steps.put(hashState(queue.getLast()), new Step(null, "start with isArchived=" + isArchived));
         }
         int resumedCount = 0;
@@ -153,7 +187,10 @@ final class ArchiveModel {
             BiConsumer<String, State> successors = (action, reached) -> {
                 State next = defect == Defect.UNCONDITIONAL_WRITE ? reached : reached.stopOvertakenFollowers();
                 if (next.newest.sequence() <= maxObjectCount
-                        && next.clusters.stream().mapToInt(cluster -> cluster.data.version).sum() <= maxVersion
+                        && next.clusters.stream()
+                                        .mapToInt(cluster -> cluster.data.version)
+                                        .sum()
+                                <= maxVersion
                         && steps.putIfAbsent(hashState(next), new Step(step, action)) == null) {
                     queue.add(next);
                 }
@@ -161,7 +198,8 @@ final class ArchiveModel {
             for (int index = 0; index < state.clusters.size(); index++) {
                 String name = "cluster " + index + " ";
                 addClusterSteps(state, index, (action, next) -> successors.accept(name + action, next));
-                addFollowerSteps(state, index, (action, next) -> successors.accept("follower of " + name + action, next));
+                addFollowerSteps(
+                        state, index, (action, next) -> successors.accept("follower of " + name + action, next));
             }
             if (state.clusters.size() < maxClusterCount) {
                 state.cuts.keySet().forEach(cut -> successors.accept("restore cut " + cut, restoreCut(state, cut)));
@@ -173,34 +211,57 @@ final class ArchiveModel {
     private void addClusterSteps(State state, int index, BiConsumer<String, State> successors) {
         Cluster cluster = state.clusters.get(index);
         Data data = cluster.data;
-        boolean isAllowed = data.guard == Guard.OPEN || (data.guard == Guard.RESUMED && (data.isArchived || defect == Defect.RESUME_ANY_DECISION));
+        boolean isAllowed = data.guard == Guard.OPEN
+                || (data.guard == Guard.RESUMED && (data.isArchived || defect == Defect.RESUME_ANY_DECISION));
         if (data.approval == NO_APPROVAL && isAllowed && (data.isArchived || cluster.heldVersion == 0)) {
             // A cluster without this archive can have another, which acknowledges at any time.
             boolean isAnswered = !data.isArchived || !cluster.hasArchive || defect == Defect.ANSWER_BEFORE_ARCHIVE;
             boolean isRestored = data.guard != Guard.OPEN;
             // A cluster that has left the archive cannot be fenced by a later restore of it.
-            boolean isGuaranteed = cluster.hasArchive ? data.isArchived || isRestored : isRestored && index == state.clusters.size() - 1;
+            boolean isGuaranteed = cluster.hasArchive
+                    ? data.isArchived || isRestored
+                    : isRestored && index == state.clusters.size() - 1;
             var approval = new Approval(index, data.acceptedIndex, !cluster.isAccepted && isGuaranteed, isAnswered);
             successors.accept(
                     "approves",
-                    new State(state.newest, state.cuts, state.clusters, Stream.concat(state.approvals.stream(), Stream.of(approval)).toList())
+                    new State(
+                                    state.newest,
+                                    state.cuts,
+                                    state.clusters,
+                                    Stream.concat(state.approvals.stream(), Stream.of(approval))
+                                            .toList())
                             .withCluster(index, cluster.withData(state.approvals.size(), data.isArchived, data.guard)));
         }
         Cluster changed = cluster.withData(data.approval, !data.isArchived, data.guard);
-        boolean isHeld = cluster.hasArchive && (data.isArchived || cluster.heldVersion > 0) && defect != Defect.USE_SCHEMA_BEFORE_ARCHIVE;
+        boolean isHeld = cluster.hasArchive
+                && (data.isArchived || cluster.heldVersion > 0)
+                && defect != Defect.USE_SCHEMA_BEFORE_ARCHIVE;
         successors.accept(
                 "changes the schema",
-                state.withCluster(index, changed.withArchive(isHeld ? changed.data.version : 0, cluster.hasArchive, cluster.follower)));
+                state.withCluster(
+                        index,
+                        changed.withArchive(isHeld ? changed.data.version : 0, cluster.hasArchive, cluster.follower)));
         if (data.guard != Guard.OPEN) {
             Data accepted = new Data(data.version, data.approval, data.isArchived, Guard.OPEN, index);
             successors.accept(
                     "is accepted",
-                    state.withCluster(index, new Cluster(accepted, cluster.heldVersion, cluster.hasArchive, cluster.fence, true, cluster.follower)));
+                    state.withCluster(
+                            index,
+                            new Cluster(
+                                    accepted,
+                                    cluster.heldVersion,
+                                    cluster.hasArchive,
+                                    cluster.fence,
+                                    true,
+                                    cluster.follower)));
         }
         if (cluster.hasArchive) {
-            ArchiveHeader end = tryClaim(state, () -> ArchiveClaims.createEnd(state.newest, describeCluster(index, cluster)));
+            ArchiveHeader end =
+                    tryClaim(state, () -> ArchiveClaims.createEnd(state.newest, describeCluster(index, cluster)));
             if (end != null) {
-                successors.accept("unfollows", state.withNewest(end).withCluster(index, cluster.withArchive(0, false, cluster.follower)));
+                successors.accept(
+                        "unfollows",
+                        state.withNewest(end).withCluster(index, cluster.withArchive(0, false, cluster.follower)));
             }
         }
     }
@@ -210,61 +271,98 @@ final class ArchiveModel {
         ArchiveClaims.Cluster description = defect == Defect.CLAIM_AFTER_FOREIGN_FENCE
                 ? new ArchiveClaims.Cluster(new UUID(0, index), ARCHIVE_ID, true, state.newest.sequence())
                 : describeCluster(index, cluster);
-        ArchiveHeader claim = tryClaim(state, () -> ArchiveClaims.createFollowerClaim(state.newest, description, List.of()));
+        ArchiveHeader claim =
+                tryClaim(state, () -> ArchiveClaims.createFollowerClaim(state.newest, description, List.of()));
         // A restart of the newest writer changes nothing but the sequence number.
         if (claim != null && (cluster.follower == null || !state.newest.equals(cluster.follower.header))) {
             Data data = cluster.data;
             boolean resumes = ((Entries) claim.body()).resumesDecisions() && data.guard == Guard.PROTECTED;
-            Data claimed = resumes ? new Data(data.version, data.approval, data.isArchived, Guard.RESUMED, data.acceptedIndex) : data;
+            Data claimed = resumes
+                    ? new Data(data.version, data.approval, data.isArchived, Guard.RESUMED, data.acceptedIndex)
+                    : data;
             successors.accept(
                     "claims",
                     state.withNewest(claim)
-                            .withCluster(index, new Cluster(claimed, cluster.heldVersion, true, cluster.fence, cluster.isAccepted, new Follower(claim, null))));
+                            .withCluster(
+                                    index,
+                                    new Cluster(
+                                            claimed,
+                                            cluster.heldVersion,
+                                            true,
+                                            cluster.fence,
+                                            cluster.isAccepted,
+                                            new Follower(claim, null))));
         }
         Follower follower = cluster.follower;
         if (follower == null) {
             return;
         }
         // Reading and storing are one step, because the cluster's steps between them could as well follow.
-        boolean hasNewData = !state.newest.latestCut().isComplete() || !cluster.data.equals(state.cuts.get(state.newest.latestCut().sequence()));
+        boolean hasNewData = !state.newest.latestCut().isComplete()
+                || !cluster.data.equals(state.cuts.get(state.newest.latestCut().sequence()));
         if (state.newest.equals(follower.header) && hasNewData) {
             long sequence = state.newest.sequence() + 1;
-            var header = new ArchiveHeader(sequence, 0, 0, ARCHIVE_ID, new CutReference(sequence, 0, true), state.newest.body());
+            var header = new ArchiveHeader(
+                    sequence, 0, 0, ARCHIVE_ID, new CutReference(sequence, 0, true), state.newest.body());
             // The first cut stands for all that are not the latest.
             Map<Long, Data> cuts = new TreeMap<>(Map.of(1L, state.cuts.get(1L), sequence, cluster.data));
             successors.accept(
-                    "stores", setFollower(new State(header, cuts, state.clusters, state.approvals), index, new Follower(header, cluster.data)));
+                    "stores",
+                    setFollower(
+                            new State(header, cuts, state.clusters, state.approvals),
+                            index,
+                            new Follower(header, cluster.data)));
         } else if (defect == Defect.UNCONDITIONAL_WRITE) {
-            successors.accept("stores beside the log", setFollower(state, index, new Follower(follower.header, cluster.data)));
+            successors.accept(
+                    "stores beside the log", setFollower(state, index, new Follower(follower.header, cluster.data)));
         }
         if (follower.stored != null && cluster.hasArchive) {
             int heldVersion = follower.stored.version >= cluster.heldVersion ? 0 : cluster.heldVersion;
             successors.accept(
                     "reports",
                     state.withAcknowledgement(follower.stored.approval)
-                            .withCluster(index, cluster.withArchive(heldVersion, true, new Follower(follower.header, null))));
+                            .withCluster(
+                                    index,
+                                    cluster.withArchive(heldVersion, true, new Follower(follower.header, null))));
         }
     }
 
     private State restoreCut(State state, long cut) {
         ArchiveHeader newest = state.newest;
         ArchiveHeader seen = defect == Defect.RESUME_AFTER_ANY_OBJECT
-                ? new ArchiveHeader(newest.sequence(), 0, 0, ARCHIVE_ID, new CutReference(newest.latestCut().sequence(), 0, true), newest.body())
+                ? new ArchiveHeader(
+                        newest.sequence(),
+                        0,
+                        0,
+                        ARCHIVE_ID,
+                        new CutReference(newest.latestCut().sequence(), 0, true),
+                        newest.body())
                 : newest;
         boolean isLatest = cut == newest.latestCut().sequence() || defect == Defect.RESUME_FROM_ANY_CUT;
         ArchiveHeader fence = tryClaim(state, () -> ArchiveClaims.createFence(seen, "cut-" + cut, isLatest));
         Data data = state.cuts.get(cut);
-        boolean hasEarlierLoss = (data.guard == Guard.PROTECTED || data.guard == Guard.BLOCKED) && defect != Defect.RESUME_OVER_EARLIER_LOSS;
+        boolean hasEarlierLoss = (data.guard == Guard.PROTECTED || data.guard == Guard.BLOCKED)
+                && defect != Defect.RESUME_OVER_EARLIER_LOSS;
         boolean isProtected = (data.isArchived || defect == Defect.RESUME_ANY_DECISION) && !hasEarlierLoss;
         var restored = new Cluster(
-                new Data(0, data.approval, data.isArchived, isProtected ? Guard.PROTECTED : Guard.BLOCKED, data.acceptedIndex),
+                new Data(
+                        0,
+                        data.approval,
+                        data.isArchived,
+                        isProtected ? Guard.PROTECTED : Guard.BLOCKED,
+                        data.acceptedIndex),
                 0,
                 defect != Defect.RESTORE_FORGETS_ARCHIVE,
                 fence.sequence(),
                 false,
                 null);
         // The restored feed shows every outcome of the cut.
-        return new State(fence, state.cuts, Stream.concat(state.clusters.stream(), Stream.of(restored)).toList(), state.approvals)
+        return new State(
+                        fence,
+                        state.cuts,
+                        Stream.concat(state.clusters.stream(), Stream.of(restored))
+                                .toList(),
+                        state.approvals)
                 .withAcknowledgement(data.approval);
     }
 
@@ -272,7 +370,9 @@ final class ArchiveModel {
     private static @Nullable ArchiveHeader tryClaim(State state, Supplier<ArchiveLog.@Nullable Claim> rule) {
         try {
             ArchiveLog.Claim claim = rule.get();
-            return claim == null ? state.newest : new ArchiveHeader(state.newest.sequence() + 1, 0, 0, ARCHIVE_ID, claim.latestCut(), claim.body());
+            return claim == null
+                    ? state.newest
+                    : new ArchiveHeader(state.newest.sequence() + 1, 0, 0, ARCHIVE_ID, claim.latestCut(), claim.body());
         } catch (IllegalStateException _) {
             return null;
         }
@@ -288,7 +388,8 @@ final class ArchiveModel {
     }
 
     private static ArchiveClaims.Cluster describeCluster(int index, Cluster cluster) {
-        return new ArchiveClaims.Cluster(new UUID(0, index), cluster.hasArchive ? ARCHIVE_ID : 0, cluster.hasArchive, cluster.fence);
+        return new ArchiveClaims.Cluster(
+                new UUID(0, index), cluster.hasArchive ? ARCHIVE_ID : 0, cluster.hasArchive, cluster.fence);
     }
 
     private static Entries createEntries(int index, boolean resumesDecisions) {

@@ -48,7 +48,8 @@ public final class ArchiveBenchmark implements AutoCloseable {
         run.awaitTrafficEnd();
         cluster.getNodes().forEach(node -> cluster.wipeData(node.id()));
         ClusterPlan plan = cluster.getState().plan();
-        try (var temporary = new TemporaryCluster(Objects.requireNonNull(cluster.getDirectory().getParent()))) {
+        try (var temporary = new TemporaryCluster(
+                Objects.requireNonNull(cluster.getDirectory().getParent()))) {
             LocalCluster restored = temporary.getCluster();
             long startNanos = System.nanoTime();
             JsonNode result = OperatorCommand.runCommand(
@@ -65,7 +66,8 @@ public final class ArchiveBenchmark implements AutoCloseable {
             var restoredSupervisor = new NodeSupervisor(restored);
             try (OperatorCommand _ = startFollower(restoredSupervisor);
                     var probe = new ClusterProbe(restoredSupervisor);
-                    CutAudit audit = run.startCutAudit(cut, restored.createLoadOptions(new PrintStream(OutputStream.nullOutputStream())))) {
+                    CutAudit audit = run.startCutAudit(
+                            cut, restored.createLoadOptions(new PrintStream(OutputStream.nullOutputStream())))) {
                 double followSeconds = (System.nanoTime() - startNanos) / 1e9;
                 long keptCount = audit.checkKeptWrites();
                 long lostRefundCount = audit.countLostRefunds();
@@ -102,10 +104,19 @@ public final class ArchiveBenchmark implements AutoCloseable {
     }
 
     private OperatorCommand startFollower(NodeSupervisor nodes) throws IOException {
-        var command = new OperatorCommand(nodes, addStoreArguments("backup", "--follow", "--directory=" + nodes.getCluster().getDirectory()));
-        if (!nodes.superviseUntil(TIMEOUT, () -> !command.isRunning() || command.getErrorOutput().contains("following:")) || !command.isRunning()) {
+        var command = new OperatorCommand(
+                nodes,
+                addStoreArguments(
+                        "backup",
+                        "--follow",
+                        "--directory=" + nodes.getCluster().getDirectory()));
+        if (!nodes.superviseUntil(
+                        TIMEOUT,
+                        () -> !command.isRunning() || command.getErrorOutput().contains("following:"))
+                || !command.isRunning()) {
             command.close();
-            throw new IllegalStateException("`velocity backup --follow` has written no cut: " + command.getErrorOutput());
+            throw new IllegalStateException(
+                    "`velocity backup --follow` has written no cut: " + command.getErrorOutput());
         }
         return command;
     }

@@ -77,7 +77,9 @@ public final class CutAudit implements AutoCloseable {
     /** Follows {@link #checkKeptWrites}, and returns how many acknowledged refunds the cluster lacks. */
     public long countLostRefunds() {
         RefundTable kept = context.history().getRefunds();
-        return kept.streamRows().filter(row -> sourceRefunds.isAcknowledged(row) && !kept.isAcknowledged(row)).count();
+        return kept.streamRows()
+                .filter(row -> sourceRefunds.isAcknowledged(row) && !kept.isAcknowledged(row))
+                .count();
     }
 
     /**
