@@ -18,10 +18,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A real store, whose background work runs on the calling thread, and is measured apart from the shard's. */
-record BenchmarkStorage(PartitionStore store, BenchmarkNode node) implements PartitionStorage {
+record BenchmarkStorage(PartitionStore store, BenchmarkShard shard) implements PartitionStorage {
     @Override
     public LogStorage getLog() {
-        return node;
+        return shard;
     }
 
     @Override
@@ -31,19 +31,19 @@ record BenchmarkStorage(PartitionStore store, BenchmarkNode node) implements Par
 
     @Override
     public void readRecords(List<byte[]> keys, Consumer<@Nullable List<byte @Nullable []>> callback) {
-        node.submitWork(PeakBenchmark.Stage.LOOKUPS, () -> store.readRecords(keys), callback);
+        shard.submitWork(PeakBenchmark.Stage.LOOKUPS, () -> store.readRecords(keys), callback);
     }
 
     @Override
     public void writeCheckpoint(RecoveryPoint point, CheckpointCut cut, Consumer<Boolean> callback) {
-        node.submitWork(
+        shard.submitWork(
                 PeakBenchmark.Stage.CHECKPOINTS,
                 () -> {
                     store.writeCheckpoint(point, cut);
                     return true;
                 },
                 callback);
-        node.submitWork(PeakBenchmark.Stage.MERGES, this::runMerges, _ -> {});
+        shard.submitWork(PeakBenchmark.Stage.MERGES, this::runMerges, _ -> {});
     }
 
     private boolean runMerges() throws IOException {

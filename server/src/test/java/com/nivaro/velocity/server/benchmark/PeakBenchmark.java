@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.benchmark;
 
+import java.util.SplittableRandom;
 import com.nivaro.velocity.processor.memory.NativeMemory;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
@@ -21,12 +22,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Measures the CPU time of an authorization on three nodes, without sockets and log writers. One thread runs a shard of
- * each node and their stores in virtual time. Each shard has the batches of one of twelve at 1,000,000 authorizations/s.
+ * Measures the CPU time of an authorization on three nodes, without sockets and log writers. One thread runs their shards
+ * and stores in virtual time, at 250,000 authorizations/s. With one shard per node, each has the batches of one of four at 1,000,000/s.
  *
  * <p>Arguments: a schema like {@code examples/payments.yaml}, an empty directory, the size of a checkpoint in MiB, and the
  * virtual seconds of the warm-up and of the measurement.   The warm-up needs at least 7.
- * The system property {@code tickMicros} changes the interval of iterations.
+ * The system properties {@code shardCount} and {@code tickMicros} change the shards per node and the interval of iterations.
  */
 final class PeakBenchmark {
     enum Stage {
@@ -36,8 +37,10 @@ final class PeakBenchmark {
         LOOKUPS
     }
 
-    private static final int NODE_COUNT = 3;
-    private static final int PARTITION_COUNT = 3;
+    static final int SHARD_COUNT = Integer.getInteger("shardCount", 1);
+
+private static final int NODE_COUNT = 3;
+    private static final int PARTITION_COUNT = 3 * SHARD_COUNT;
     private static final long TICK_NANOS = 1000L * Integer.getInteger("tickMicros", 750);
     private static final int TICKS_PER_SECOND = (int) (1_000_000_000 / TICK_NANOS);
     private static final int AUTHORIZATIONS_PER_TICK = Math.ceilDiv(250_000, TICKS_PER_SECOND);
@@ -45,13 +48,13 @@ final class PeakBenchmark {
     private static final int ELECTION_SECONDS = 5;
 
     private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    private final List<BenchmarkNode> nodes = new ArrayList<>();
+    private final List<BenchmarkShard> shards = new ArrayList<>();
     private final PeakTraffic traffic;
     private final Map<Stage, Long> nanosByStage = new EnumMap<>(Stage.class);
 
-    /** By tick, modulo the delay of a link, and by node. */
+    /** By tick, modulo the delay of a link, and by shard. */
     private final List<ByteWriter> peerInputs = Stream.generate(ByteWriter::new)
-            .limit((LINK_TICKS + 1L) * NODE_COUNT)
+            .limit((LINK_TICKS + 1L) * NODE_COUNT * SHARD_COUNT)
             .toList();
 
     private int tick;
@@ -66,11 +69,15 @@ final class PeakBenchmark {
                 IntStream.rangeClosed(1, NODE_COUNT)
                         .mapToObj(id -> new NodeAddress(id, "zone-" + id, "node-" + id, 7400))
                         .toList());
-        for (int id = 1; id <= NODE_COUNT; id++) {
-            nodes.add(new BenchmarkNode(layout, schema, id, checkpointBytes, directory.resolve("node-" + id)));
-        }
-        traffic = new PeakTraffic(nodes.stream().map(node -> node.requests).toList(), PARTITION_COUNT);
-    }
+        for (int index = 0; index < NODE_COUNT * SHARD_COUNT; index++) {
+shards.add(new BenchmarkShard(layout, schema, 1 + index / SHARD_COUNT, index % SHARD_COUNT, checkpointBytes, directory.resolve("shard-" + index)));
+}
+SplittableRandom random = new SplittableRandom(1);
+traffic = new PeakTraffic(partition -> {
+int nodeIndex = random.nextInt(NODE_COUNT);
+return shards.get(nodeIndex * SHARD_COUNT + layout.getShardIndex(partition, nodeIndex + 1, SHARD_COUNT)).requests;
+}, PARTITION_COUNT);
+}
 
     public static void main(String[] arguments) throws Exception {
         int warmUpSeconds = Integer.parseInt(arguments[3]);
@@ -80,14 +87,14 @@ final class PeakBenchmark {
         benchmark.runTicks(ELECTION_SECONDS, 0);
         benchmark.runTicks(warmUpSeconds, AUTHORIZATIONS_PER_TICK);
         benchmark.measureSeconds(Integer.parseInt(arguments[4]));
-        benchmark.nodes.forEach(node -> node.storage.close());
+        benchmark.shards.forEach(shard -> shard.storage.close());
     }
 
     private void measureSeconds(int seconds) throws Exception {
         nanosByStage.clear();
         heapBytes = 0;
         answerCount = 0;
-        nodes.forEach(node -> node.logBytes = 0);
+        shards.forEach(shard -> shard.logBytes = 0);
         runTicks(seconds, AUTHORIZATIONS_PER_TICK);
         long count = (long) seconds * TICKS_PER_SECOND * AUTHORIZATIONS_PER_TICK;
         nanosByStage.replaceAll((_, nanos) -> nanos / count);
@@ -95,7 +102,7 @@ final class PeakBenchmark {
                 "ns on all nodes: %s; per node: heap %s B, log %.1f B; %.3f answers per authorization, %s refusals%n",
                 nanosByStage,
                 heapBytes / count / NODE_COUNT,
-                nodes.stream().mapToDouble(node -> node.logBytes).sum() / count / NODE_COUNT,
+                shards.stream().mapToDouble(shard -> shard.logBytes).sum() / count / NODE_COUNT,
                 (double) answerCount / count,
                 refusalCount);
     }
@@ -104,36 +111,42 @@ final class PeakBenchmark {
         for (int endTick = tick + seconds * TICKS_PER_SECOND; tick < endTick; tick++) {
             NativeMemory.refillReserve(64L << 20);
             for (int index = 0; index < authorizationsPerTick; index++) {
-                traffic.writeRequests(nodes.getFirst().getWallMillis());
+                traffic.writeRequests(shards.getFirst().getWallMillis());
             }
-            for (BenchmarkNode node : nodes) {
-                runNode(node);
+            for (BenchmarkShard shard : shards) {
+                runShard(shard);
             }
         }
     }
 
-    private void runNode(BenchmarkNode node) throws Exception {
-        node.nowNanos = tick * TICK_NANOS;
+    private void runShard(BenchmarkShard shard) throws Exception {
+        shard.nowNanos = tick * TICK_NANOS;
         heapBytes -= threads.getCurrentThreadAllocatedBytes();
         long startNanos = threads.getCurrentThreadCpuTime();
-        node.runIteration(getPeerInput(0, node.nodeId));
+        shard.runIteration(getPeerInput(0, shard.nodeId, shard.shardIndex));
         heapBytes += threads.getCurrentThreadAllocatedBytes();
-        for (Stage stage = Stage.SHARDS; stage != null; stage = node.runBackgroundWork()) {
+        for (Stage stage = Stage.SHARDS; stage != null; stage = shard.runBackgroundWork()) {
             long endNanos = threads.getCurrentThreadCpuTime();
             nanosByStage.merge(stage, endNanos - startNanos, Long::sum);
             startNanos = endNanos;
         }
         for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
-            ByteWriter output = node.outputs[nodeId];
-            getPeerInput(nodeId == node.nodeId ? 1 : LINK_TICKS, nodeId)
-                    .writeBytes(output.getArray(), 0, output.getSize());
-            output.clear();
-        }
-        countResponses(node.responses);
+            moveFrames(shard.peerBuffers[nodeId], getPeerInput(LINK_TICKS, nodeId, shard.shardIndex));
+}
+for (int index = 0; index < SHARD_COUNT; index++) {
+moveFrames(shard.shardBuffers[index], getPeerInput(1, shard.nodeId, index));
+}
+        countResponses(shard.responses);
     }
 
-    private ByteWriter getPeerInput(int delayTicks, int nodeId) {
-        return peerInputs.get((tick + delayTicks) % (LINK_TICKS + 1) * NODE_COUNT + nodeId - 1);
+    private static void moveFrames(ByteWriter output, ByteWriter input) {
+input.writeBytes(output.getArray(), 0, output.getSize());
+output.clear();
+}
+
+private ByteWriter getPeerInput(int delayTicks, int nodeId, int shardIndex) {
+int slot = (tick + delayTicks) % (LINK_TICKS + 1);
+return peerInputs.get((slot * NODE_COUNT + nodeId - 1) * SHARD_COUNT + shardIndex);
     }
 
     private void countResponses(ByteWriter responses) {

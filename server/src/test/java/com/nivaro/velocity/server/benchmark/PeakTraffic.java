@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.benchmark;
 
+import java.util.function.IntFunction;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -22,7 +23,7 @@ final class PeakTraffic {
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final List<ByteWriter> requestsByNode;
+    private final IntFunction<ByteWriter> findRequests;
     private final int partitionCount;
     private final ByteWriter key = new ByteWriter();
     private final ByteWriter idempotencyKey = new ByteWriter();
@@ -30,8 +31,9 @@ final class PeakTraffic {
     private long requestCount;
     private int prefixOffset;
 
-    PeakTraffic(List<ByteWriter> requestsByNode, int partitionCount) {
-        this.requestsByNode = requestsByNode;
+    /** {@code findRequests} returns the input of some replica of a partition. */
+PeakTraffic(IntFunction<ByteWriter> findRequests, int partitionCount) {
+        this.findRequests = findRequests;
         this.partitionCount = partitionCount;
     }
 
@@ -80,7 +82,7 @@ final class PeakTraffic {
     }
 
     private ByteWriter beginRequest(FrameType type, int partition) {
-        ByteWriter requests = requestsByNode.get(random.nextInt(requestsByNode.size()));
+        ByteWriter requests = findRequests.apply(partition);
         prefixOffset = type.beginFrame(requests);
         return requests.writeVarLong(requestCount++).writeVarLong(partition).writeVarLong(2000);
     }

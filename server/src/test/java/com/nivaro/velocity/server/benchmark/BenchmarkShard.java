@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.benchmark;
 
+import java.util.Arrays;
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.engine.host.ClientSession;
 import com.nivaro.velocity.engine.host.EngineOptions;
@@ -33,8 +34,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A node of {@link PeakBenchmark}, with one real {@link Shard}. Its log keeps nothing, and syncs after one tick. */
-final class BenchmarkNode implements ShardHost, ClientSession, LogStorage {
+/** The host of one real {@link Shard} in {@link PeakBenchmark}. Its log keeps nothing, and syncs after one tick. */
+final class BenchmarkShard implements ShardHost, ClientSession, LogStorage {
     static final long START_MILLIS = 1_800_000_000_000L;
 
     private record Work<T>(PeakBenchmark.Stage stage, Callable<T> task, Consumer<? super T> callback) {
@@ -45,10 +46,14 @@ final class BenchmarkNode implements ShardHost, ClientSession, LogStorage {
     }
 
     final int nodeId;
+final int shardIndex;
     final ByteWriter requests = new ByteWriter();
     final ByteWriter responses = new ByteWriter();
-    /** By node id. That of this node is for its own shard. */
-    final ByteWriter[] outputs = {new ByteWriter(), new ByteWriter(), new ByteWriter(), new ByteWriter()};
+    
+/** By node id. */
+final ByteWriter[] peerBuffers = {new ByteWriter(), new ByteWriter(), new ByteWriter(), new ByteWriter()};
+
+final ByteWriter[] shardBuffers = new ByteWriter[PeakBenchmark.SHARD_COUNT];
 
     final CheckpointStorage storage;
     long nowNanos;
@@ -61,9 +66,11 @@ final class BenchmarkNode implements ShardHost, ClientSession, LogStorage {
     private final ByteReader frame = new ByteReader();
     private long writeSequence;
 
-    BenchmarkNode(ClusterLayout layout, Schema schema, int nodeId, long checkpointBytes, Path directory)
+    BenchmarkShard(ClusterLayout layout, Schema schema, int nodeId, int shardIndex, long checkpointBytes, Path directory)
             throws IOException {
         this.nodeId = nodeId;
+this.shardIndex = shardIndex;
+Arrays.setAll(shardBuffers, _ -> new ByteWriter());
         int partitionCount = layout.getPartitionCount();
         storage = new CheckpointStorage(
                 directory,
@@ -79,8 +86,8 @@ final class BenchmarkNode implements ShardHost, ClientSession, LogStorage {
                 defaults.maxBackupEntryBytes(),
                 defaults.failureTimeoutNanos());
         shard = new Shard(
-                new ShardConfig(layout, nodeId, 0, 1, nodeId, RaftOptions.DEFAULTS, options), this, List.of());
-        for (int partition = 0; partition < partitionCount; partition++) {
+                new ShardConfig(layout, nodeId, shardIndex, shardBuffers.length, 100L * nodeId + shardIndex, RaftOptions.DEFAULTS, options), this, List.of());
+        for (int partition : layout.getPartitions(nodeId, shardIndex, shardBuffers.length)) {
             PartitionState state = new PartitionState(schema, partition, partitionCount, nodeId, null);
             shard.addReplica(new RecoveredPartition(
                     partition,
@@ -134,12 +141,12 @@ final class BenchmarkNode implements ShardHost, ClientSession, LogStorage {
 
     @Override
     public ByteWriter getPeerBuffer(int peerId) {
-        return outputs[peerId];
+        return peerBuffers[peerId];
     }
 
     @Override
-    public ByteWriter getShardBuffer(int shardIndex) {
-        return outputs[nodeId];
+    public ByteWriter getShardBuffer(int index) {
+ return shardBuffers[index];
     }
 
     @Override
