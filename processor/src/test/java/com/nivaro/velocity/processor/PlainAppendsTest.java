@@ -20,10 +20,12 @@ import java.util.UUID;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
-/** A command at the end of its entry takes the general path, and one that another command follows takes the plain one. */
+/**
+ * A key with a maximum, which no event has, makes appends take the general path. A delta does so at the end of its entry.
+ */
 class PlainAppendsTest {
     private static final long START_TIME = 1_800_000_000_000L;
-    private static final Schema SCHEMA = Schema.parse("""
+    private static final String SCHEMA_TEXT = """
             streams:
               transactions:
                 fields:
@@ -33,10 +35,12 @@ class PlainAppendsTest {
                   amount: int
                   tip: {type: int, default: 7}
                   device: {type: string, optional: true}
+                  unused: {type: string, optional: true}
                 primary_key: card
+                %s
                 aggregates:
                   card:
-                    tips: {function: sum, field: tip, window: 3s}
+                    tips: {function: sum, field: tip, window: 2h}
                     count: {function: count, window: 1s}
                     spend: {function: sum, field: amount, window: 1s}
                   merchant:
@@ -44,20 +48,25 @@ class PlainAppendsTest {
                     tips: {function: sum, field: tip, window: 2s}
                   device:
                     count: {function: count, window: 1s}
-            """, "test");
-
-    private final Requests requests = new Requests(SCHEMA, 0);
+                  %s
+            """;
 
     @Property(seed = "1", tries = 30)
-    void givesTheAnswersRecordsAndDeltasOfTheGeneralPath(@ForAll long seed) {
-        assertThat(applyTraffic(seed, true)).isEqualTo(applyTraffic(seed, false));
+    void givesTheAnswersRecordsAndDeltasOfTheGeneralPath(@ForAll long seed, @ForAll boolean hasShortRetention) {
+        String retention = hasShortRetention ? "retention: 1h" : "";
+        Schema plain = Schema.parse(SCHEMA_TEXT.formatted(retention, ""), "plain");
+        Schema general = Schema.parse(
+                SCHEMA_TEXT.formatted(retention, "unused: {top: {function: max, field: amount, window: 1s}}"),
+                "general");
+        assertThat(applyTraffic(plain, seed, true)).isEqualTo(applyTraffic(general, seed, false));
     }
 
     /** Returns every answer and delta, and then the content of a checkpoint. */
-    private List<String> applyTraffic(long seed, boolean isPlain) {
+    private static List<String> applyTraffic(Schema schema, long seed, boolean isPlain) {
+        Requests requests = new Requests(schema, 0);
         SplittableRandom random = new SplittableRandom(seed);
         List<byte[]> outputs = new ArrayList<>();
-        try (TestReplica replica = new TestReplica(SCHEMA, 0, 1, seed)) {
+        try (TestReplica replica = new TestReplica(schema, 0, 1, seed)) {
             PartitionState state = replica.getState();
             long time = START_TIME;
             for (int index = 0; index < 300; index++) {
@@ -66,10 +75,12 @@ class PlainAppendsTest {
                 byte[] body = requests.encodeAppend(
                         createText(random, index),
                         createText(random, random.nextInt(3)),
-                        random.nextInt(8) == 0 ? null : Long.valueOf(time - random.nextInt(2500)),
+                        random.nextInt(8) == 0 && !schema.hasRetention()
+                                ? null
+                                : Long.valueOf(time - random.nextInt(2500)),
                         createFields(random));
                 replica.writeCommand(state.prepareWrite(FrameType.APPEND, new ByteReader(body)), time, entry);
-                outputs.add(applyCommand(replica, entry, time, isPlain));
+                outputs.add(applyCommand(replica, entry, time, random.nextBoolean()));
 
                 ByteWriter batch = new ByteWriter();
                 state.writeDeltaBatch(0, state.getDeliveredSequence(0), Integer.MAX_VALUE, batch);
@@ -93,11 +104,11 @@ class PlainAppendsTest {
     }
 
     /** Returns the answer to the command of {@code entry}. A refusal follows it in the same entry or in the next. */
-    private static byte[] applyCommand(TestReplica replica, ByteWriter entry, long time, boolean isPlain) {
-        ByteWriter refusalEntry = isPlain ? entry : TestReplica.beginEntry(time);
+    private static byte[] applyCommand(TestReplica replica, ByteWriter entry, long time, boolean isPadded) {
+        ByteWriter refusalEntry = isPadded ? entry : TestReplica.beginEntry(time);
         CommandType.writeRefusal(ErrorCode.INVALID_INPUT, " ".repeat(ByteWriter.PADDING_BYTES), refusalEntry);
         byte[] answer = replica.applyAsOwner(entry).getFirst().answer();
-        if (!isPlain) {
+        if (!isPadded) {
             replica.applyAsOwner(refusalEntry);
         }
         return answer;

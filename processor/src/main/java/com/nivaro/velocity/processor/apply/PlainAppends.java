@@ -4,6 +4,7 @@ import com.nivaro.velocity.processor.aggregate.EventStatistics;
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
 import com.nivaro.velocity.processor.aggregate.PlainKey;
 import com.nivaro.velocity.processor.aggregate.ReplayRanges;
+import com.nivaro.velocity.processor.aggregate.WindowInputLog;
 import com.nivaro.velocity.processor.aggregate.WindowOperation;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.delta.DeltaType;
@@ -32,21 +33,29 @@ final class PlainAppends {
     private final RecentRecords records;
     private final Outbox outbox;
     private final EventStatistics statistics;
-    private final ReplayRanges replayRanges;
+    private final WindowInputLog inputLog;
+
+    /** Null if new events need an input for their primary key. */
+    private final @Nullable ReplayRanges replayRanges;
+
     private final KeyWindows primaryWindows;
     private final PlainKey primaryKey;
     private final PlainKey[] secondaryKeys;
     private final long requiredFieldBits;
     private final AppendCommand append = new AppendCommand();
+    private final ByteWriter paddedCommand = new ByteWriter();
+    private final WindowOperation paddedKey = new WindowOperation();
 
     /** By field id: a number, or the offset and the end of a text in its halves. */
     private final long[] fields = PlainKey.createNumbers();
 
-    private PlainAppends(int streamId, PartitionComponents components, ReplayRanges replayRanges, List<PlainKey> keys) {
+    private PlainAppends(
+            int streamId, PartitionComponents components, @Nullable ReplayRanges replayRanges, List<PlainKey> keys) {
         this.replayRanges = replayRanges;
         progress = components.progress();
         records = components.records();
         outbox = components.outbox();
+        inputLog = components.inputLog();
         statistics = components.windows().getStatistics(streamId);
         primaryWindows = components.windows().getWindows(streamId, 0);
         primaryKey = keys.getFirst();
@@ -58,7 +67,7 @@ final class PlainAppends {
         requiredFieldBits = bits;
     }
 
-    /** Returns null unless the stream is plain. {@code replayRanges} is null if its primary key needs inputs. */
+    /** Returns null unless the stream is plain.  */
     static @Nullable PlainAppends create(
             StreamDefinition stream, PartitionComponents components, @Nullable ReplayRanges replayRanges) {
         List<PlainKey> keys = new ArrayList<>();
@@ -71,17 +80,26 @@ final class PlainAppends {
                 keys.add(key);
             }
         }
-        return replayRanges == null ? null : new PlainAppends(stream.id(), components, replayRanges, keys);
+        return new PlainAppends(stream.id(), components, replayRanges, keys);
     }
 
     /**
      * Like {@link EventApplier#applyAppend}, without a feature set. It returns false and does nothing if the command has
-     * {@code exclude_current}, lacks a field that a key reads, has a number of over 55 bits, or ends in the array's padding.
+     * {@code exclude_current}, lacks a field that a key reads, or has a number of over 55 bits.
      */
     boolean tryApplyAppend(byte[] payload, int start, int end, WindowOperation key, @Nullable AnswerSink sink) {
-        if (end > payload.length - ByteWriter.PADDING_BYTES) {
-            return false;
+        if (end <= payload.length - ByteWriter.PADDING_BYTES) {
+            return tryApplyPadded(payload, start, end, key, sink);
         }
+        paddedCommand.clear();
+        paddedCommand.writeBytes(payload, start, end - start).reserveBytes(ByteWriter.PADDING_BYTES);
+        paddedKey.keyOffset = key.keyOffset - start;
+        paddedKey.keyLength = key.keyLength;
+        paddedKey.hash = key.hash;
+        return tryApplyPadded(paddedCommand.getArray(), 0, end - start, paddedKey, sink);
+    }
+
+    private boolean tryApplyPadded(byte[] payload, int start, int end, WindowOperation key, @Nullable AnswerSink sink) {
         int keyEnd = key.keyOffset + key.keyLength;
         long header = LittleEndian.getLong(payload, keyEnd);
         int fieldsOffset = keyEnd + VarWords.getLength(header);
@@ -102,7 +120,12 @@ final class PlainAppends {
         ByteWriter answer = sink == null ? null : sink.beginAnswer();
         statistics.addEvent(time);
         primaryKey.addEvent(payload, key, time, fields, logTime, answer != null);
-        replayRanges.addEvent(offset, time, logTime, logTime - primaryWindows.getReplayCutoff(logTime));
+        if (replayRanges == null) {
+            ByteWriter inputs = inputLog.beginInputs(primaryWindows.getExpiryTime(time, logTime), logTime);
+            primaryKey.writeInput(payload, key.keyOffset, key.keyLength, time, fields, inputs);
+        } else {
+            replayRanges.addEvent(offset, time, logTime, logTime - primaryWindows.getReplayCutoff(logTime));
+        }
         for (PlainKey secondaryKey : secondaryKeys) {
             addDelta(secondaryKey, payload, time, offset);
         }

@@ -1,6 +1,5 @@
 package com.nivaro.velocity.server.benchmark;
 
-import java.util.Arrays;
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.engine.host.ClientSession;
 import com.nivaro.velocity.engine.host.EngineOptions;
@@ -27,6 +26,7 @@ import com.nivaro.velocity.storage.history.HistoryOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -46,14 +46,14 @@ final class BenchmarkShard implements ShardHost, ClientSession, LogStorage {
     }
 
     final int nodeId;
-final int shardIndex;
+    final int shardIndex;
     final ByteWriter requests = new ByteWriter();
     final ByteWriter responses = new ByteWriter();
-    
-/** By node id. */
-final ByteWriter[] peerBuffers = {new ByteWriter(), new ByteWriter(), new ByteWriter(), new ByteWriter()};
 
-final ByteWriter[] shardBuffers = new ByteWriter[PeakBenchmark.SHARD_COUNT];
+    /** By node id. */
+    final ByteWriter[] peerBuffers = {new ByteWriter(), new ByteWriter(), new ByteWriter(), new ByteWriter()};
+
+    final ByteWriter[] shardBuffers = new ByteWriter[PeakBenchmark.SHARD_COUNT];
 
     final CheckpointStorage storage;
     long nowNanos;
@@ -66,11 +66,12 @@ final ByteWriter[] shardBuffers = new ByteWriter[PeakBenchmark.SHARD_COUNT];
     private final ByteReader frame = new ByteReader();
     private long writeSequence;
 
-    BenchmarkShard(ClusterLayout layout, Schema schema, int nodeId, int shardIndex, long checkpointBytes, Path directory)
+    BenchmarkShard(
+            ClusterLayout layout, Schema schema, int nodeId, int shardIndex, long checkpointBytes, Path directory)
             throws IOException {
         this.nodeId = nodeId;
-this.shardIndex = shardIndex;
-Arrays.setAll(shardBuffers, _ -> new ByteWriter());
+        this.shardIndex = shardIndex;
+        Arrays.setAll(shardBuffers, _ -> new ByteWriter());
         int partitionCount = layout.getPartitionCount();
         storage = new CheckpointStorage(
                 directory,
@@ -86,7 +87,16 @@ Arrays.setAll(shardBuffers, _ -> new ByteWriter());
                 defaults.maxBackupEntryBytes(),
                 defaults.failureTimeoutNanos());
         shard = new Shard(
-                new ShardConfig(layout, nodeId, shardIndex, shardBuffers.length, 100L * nodeId + shardIndex, RaftOptions.DEFAULTS, options), this, List.of());
+                new ShardConfig(
+                        layout,
+                        nodeId,
+                        shardIndex,
+                        shardBuffers.length,
+                        100L * nodeId + shardIndex,
+                        RaftOptions.DEFAULTS,
+                        options),
+                this,
+                List.of());
         for (int partition : layout.getPartitions(nodeId, shardIndex, shardBuffers.length)) {
             PartitionState state = new PartitionState(schema, partition, partitionCount, nodeId, null);
             shard.addReplica(new RecoveredPartition(
@@ -146,7 +156,7 @@ Arrays.setAll(shardBuffers, _ -> new ByteWriter());
 
     @Override
     public ByteWriter getShardBuffer(int index) {
- return shardBuffers[index];
+        return shardBuffers[index];
     }
 
     @Override

@@ -1,6 +1,5 @@
 package com.nivaro.velocity.server.benchmark;
 
-import java.util.SplittableRandom;
 import com.nivaro.velocity.processor.memory.NativeMemory;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,7 +39,7 @@ final class PeakBenchmark {
 
     static final int SHARD_COUNT = Integer.getInteger("shardCount", 1);
 
-private static final int NODE_COUNT = 3;
+    private static final int NODE_COUNT = 3;
     private static final int PARTITION_COUNT = 3 * SHARD_COUNT;
     private static final long TICK_NANOS = 1000L * Integer.getInteger("tickMicros", 750);
     private static final int TICKS_PER_SECOND = (int) (1_000_000_000 / TICK_NANOS);
@@ -70,14 +70,24 @@ private static final int NODE_COUNT = 3;
                         .mapToObj(id -> new NodeAddress(id, "zone-" + id, "node-" + id, 7400))
                         .toList());
         for (int index = 0; index < NODE_COUNT * SHARD_COUNT; index++) {
-shards.add(new BenchmarkShard(layout, schema, 1 + index / SHARD_COUNT, index % SHARD_COUNT, checkpointBytes, directory.resolve("shard-" + index)));
-}
-SplittableRandom random = new SplittableRandom(1);
-traffic = new PeakTraffic(partition -> {
-int nodeIndex = random.nextInt(NODE_COUNT);
-return shards.get(nodeIndex * SHARD_COUNT + layout.getShardIndex(partition, nodeIndex + 1, SHARD_COUNT)).requests;
-}, PARTITION_COUNT);
-}
+            shards.add(new BenchmarkShard(
+                    layout,
+                    schema,
+                    1 + index / SHARD_COUNT,
+                    index % SHARD_COUNT,
+                    checkpointBytes,
+                    directory.resolve("shard-" + index)));
+        }
+        SplittableRandom random = new SplittableRandom(1);
+        traffic = new PeakTraffic(
+                partition -> {
+                    int nodeIndex = random.nextInt(NODE_COUNT);
+                    return shards.get(nodeIndex * SHARD_COUNT
+                                    + layout.getShardIndex(partition, nodeIndex + 1, SHARD_COUNT))
+                            .requests;
+                },
+                PARTITION_COUNT);
+    }
 
     public static void main(String[] arguments) throws Exception {
         int warmUpSeconds = Integer.parseInt(arguments[3]);
@@ -132,21 +142,21 @@ return shards.get(nodeIndex * SHARD_COUNT + layout.getShardIndex(partition, node
         }
         for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
             moveFrames(shard.peerBuffers[nodeId], getPeerInput(LINK_TICKS, nodeId, shard.shardIndex));
-}
-for (int index = 0; index < SHARD_COUNT; index++) {
-moveFrames(shard.shardBuffers[index], getPeerInput(1, shard.nodeId, index));
-}
+        }
+        for (int index = 0; index < SHARD_COUNT; index++) {
+            moveFrames(shard.shardBuffers[index], getPeerInput(1, shard.nodeId, index));
+        }
         countResponses(shard.responses);
     }
 
     private static void moveFrames(ByteWriter output, ByteWriter input) {
-input.writeBytes(output.getArray(), 0, output.getSize());
-output.clear();
-}
+        input.writeBytes(output.getArray(), 0, output.getSize());
+        output.clear();
+    }
 
-private ByteWriter getPeerInput(int delayTicks, int nodeId, int shardIndex) {
-int slot = (tick + delayTicks) % (LINK_TICKS + 1);
-return peerInputs.get((slot * NODE_COUNT + nodeId - 1) * SHARD_COUNT + shardIndex);
+    private ByteWriter getPeerInput(int delayTicks, int nodeId, int shardIndex) {
+        int slot = (tick + delayTicks) % (LINK_TICKS + 1);
+        return peerInputs.get((slot * NODE_COUNT + nodeId - 1) * SHARD_COUNT + shardIndex);
     }
 
     private void countResponses(ByteWriter responses) {

@@ -1,6 +1,5 @@
 package com.nivaro.velocity.server.benchmark;
 
-import java.util.function.IntFunction;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -10,6 +9,7 @@ import com.nivaro.velocity.protocol.frame.ReadBounds;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.function.IntFunction;
 
 /**
  * Encodes the requests of {@code workloads/peak.yaml}, without bursts and retries. The first events put nearly every key
@@ -32,7 +32,7 @@ final class PeakTraffic {
     private int prefixOffset;
 
     /** {@code findRequests} returns the input of some replica of a partition. */
-PeakTraffic(IntFunction<ByteWriter> findRequests, int partitionCount) {
+    PeakTraffic(IntFunction<ByteWriter> findRequests, int partitionCount) {
         this.findRequests = findRequests;
         this.partitionCount = partitionCount;
     }
