@@ -1,6 +1,6 @@
 # The cost of an event at 1,000,000/s
 
-The aim was 1,000,000 authorizations/s within 20 ms, for 9 µs of CPU on three nodes, 135 B written per replica, and 3.5 µs in the generator. **No run has met any of the four.**
+The aim was 1,000,000 authorizations/s within 20 ms, for 9 µs of CPU on three nodes, 135 B written per replica, and 3.5 µs in the generator. **No run of that time met any of the four**; [a later entry](plain-appends.md) continues this one.
 Both runs below had a 32-vCPU machine to themselves, with 7 CPUs per node and one disk. They did not alternate, so their difference in CPU time says more about the host than about the code.
 
 | | Before; retention of 300 s | After the first four changes; 150 s, up to 25% steal time |

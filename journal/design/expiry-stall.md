@@ -27,3 +27,8 @@ The third change costs disk space and filter memory, so it applies only while al
 That run still missed the limit. For about 20 s at a time, the disk's writes fell from 12,000/s to 1,500/s, and the median fsync was 20 to 50 ms.
 A C program that wrote 405 MB/s at a constant rate and deleted nothing had stalls of 35, 12 and 19 ms between its seconds 47 and 52, against 1 to 5 ms otherwise.
 So a disk that three replicas share breaks the limit at this rate without Velocity, probably when its host writes its cache back. Smoother pacing cannot beat a constant rate, and was not built.
+
+A second program had the nodes' pattern: three threads that each overwrite a ring of 700 MB with a synchronous write every 0.75 ms, at 65 MB/s, and three that write 70 MB/s in requests of 256 KiB. That is 135 B per event and replica.
+It wrote new blocks for 80 s, and overwrote them for 80 s. Three of its 32 intervals of 5 s had a write of 34 to 43 ms, and spent 3 to 10% of their time in writes of over 8 ms. They began at 60, 95 and 130 s.
+**The period is 35 s**, as when a host writes back a file 30 s after it became dirty, and checks every 5 s. Two of the three stalls came while blocks were overwritten, and the throughput never fell.
+So the cause is no limit on operations or bursts that pacing could stay under. A cluster that ran directly afterwards wrote 128 B, and missed the limit throughout, with 4% of steal time.

@@ -42,3 +42,32 @@ By the profiles, the windows went from 3,527 to 3,046 ns in the first row, and t
 | Compact object headers; more inlining; no `dontinline`; Shenandoah | No gain beyond the noise of unpaired runs |
 | The parallel collector | 6 to 15% in unpaired runs, but its pauses break the limit |
 | Idle CPUs that pause or halt instead of yielding, in case they slow their sibling threads | 8.8 to 9.1 µs on the shards in all three modes, switched every 8 s in one run of a cluster |
+| One set of scratch buffers for all partitions of a thread | 8,021 to 7,916 ns in a paired run, which is within its noise |
+
+## What stands in the way
+
+One run of a cluster had the first two changes and the tick of 1.5 ms: 1,000,000/s on tmpfs, three nodes of 7 CPUs and 4 shards, a window of 45 s, a profiler, and 1.2% of steal time. It took **13.7 µs, against a target of 9**.
+Its median was 8.8 ms. Its p99.9 was 21 to 109 ms in the intervals of the first 24 s, while memory still grew, and 15 to 20 ms in the later ones. It did not alternate with an earlier commit, so it shows no gain.
+
+| Shards, from the profile of one node times three | ns | Other threads, on all nodes | ns |
+|---|---:|---|---:|
+| Windows, of which 610 in loops that only load | 2,400 | Checkpoints, with at least 750 in dictionaries and about 500 in writes to tmpfs | 3,000 |
+| Decoding and applying appends and deltas | 1,150 | Lookups of refunds | 560 |
+| Sockets, waking and parking | 950 | Merges | 470 |
+| Admission, latches, filters and forwarding | 900 | The log writer | 290 |
+| Packing, unpacking and copies | 600 | All others | 520 |
+| Recent records | 500 | | |
+| The rest, in classes of under 100 each | 2,000 | | |
+
+The left rows are rounded sums by class. Even with no history store, the shards alone take 9 µs on such a host. These redesigns were not built, because the profile bounds what each can save:
+
+| Redesign | At most | Its cost |
+|---|---:|---|
+| The log becomes the segment | 2 µs, and about 37 B written | An event takes over 70 B at rest instead of 47. One log serves all partitions, so expiry, erasure, listing and transfers need new designs |
+| No objects from the socket to the log entry | 0.5 µs | A second path through deduplication |
+| The index of 8 checkpoints stays in memory, and is written once | 0.45 µs, and 9 B | A start, a transfer and a backup must rebuild it |
+| No dictionary for merchants | 0.4 µs | About 3 B more per event, for ever |
+| Only the owner indexes recent records | 0.2 µs | About 45 ms more in a failover |
+| The lookup of a refund resumes instead of restarting | 0.1 µs | Its time is in waking threads and in the reads, not in the repeated steps |
+
+All six together would leave about 10 µs.

@@ -127,10 +127,17 @@ public final class RunBuilder implements AutoCloseable {
             offsets[(int) (getFingerprint(i) >>> shift)]++;
         }
         convertCountsToOffsets(offsets, offsets.length);
+        long segmentId = -1;
+        long ordinalShift = 0;
         for (int i = 0; i < entryCount; i++) {
             long fingerprint = getFingerprint(i);
+            long address = getValue(i);
+            if (address >>> AddressTable.SEGMENT_SHIFT != segmentId) {
+                segmentId = address >>> AddressTable.SEGMENT_SHIFT;
+                ordinalShift = addresses.getOrdinal(address) - address;
+            }
             int index = offsets[(int) (fingerprint >>> shift)]++;
-            putEntry((long) capacity + index, fingerprint, addresses.getOrdinal(getValue(i)));
+            putEntry((long) capacity + index, fingerprint, address + ordinalShift);
         }
         return offsets;
     }
