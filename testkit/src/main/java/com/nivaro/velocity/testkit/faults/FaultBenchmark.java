@@ -6,6 +6,7 @@ import com.nivaro.velocity.testkit.cluster.LocalCluster;
 import com.nivaro.velocity.testkit.cluster.LocalNode;
 import com.nivaro.velocity.testkit.faults.FaultBenchmarkReport.Fault;
 import com.nivaro.velocity.testkit.load.LoadRun;
+import com.nivaro.velocity.testkit.os.Directories;
 import com.nivaro.velocity.testkit.os.Polling;
 import com.nivaro.velocity.testkit.report.DueCounts;
 import com.nivaro.velocity.testkit.report.LoadInterval;
@@ -131,6 +132,10 @@ public final class FaultBenchmark {
             period = period.finishPeriod(fault.name(), injection.description(), waitUntilLatencyRecovers(), 1);
             supervisor.startNode(target.getNodeId());
             period.finishPeriod(fault.name() + " return", "started", waitUntilSettled(target.probe()), 1);
+            if (fault.kind() == BenchmarkFault.Kind.WIPE) {
+                Directories.deleteTree(BenchmarkFault.getFormerDataDirectory(target.node()));
+                waitUntilSettled(target.probe());
+            }
         } else {
             period.finishPeriod(fault.name(), injection.description(), waitUntilSettled(target.probe()), 2);
         }
