@@ -23,11 +23,19 @@ final class RoundTripHistory {
 
     private static final int EXCESS_DELAY_FACTOR = 4;
 
+    // A peer with such a delay in this share of about 32 intervals also has pauses of 20 ms, each followed by a
+    // backlog.
+    private static final long NOTICEABLE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final double MIN_DELAYED_SHARE = 0.2;
+    private static final double SHARE_INTERVAL_COUNT = 32;
+    private static final long BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
     private final StallHistory stalls = new StallHistory();
     private final long minMarginNanos;
     private final long[] minNanosByInterval = new long[INTERVAL_COUNT];
     private final long[] maxNanosByInterval = new long[INTERVAL_COUNT];
     private long closedCount;
+    private double delayedShare;
     private long intervalEndNanos;
     private long minNanos = Long.MAX_VALUE;
     private long maxNanos;
@@ -72,6 +80,9 @@ final class RoundTripHistory {
         int slot = (int) (closedCount++ % INTERVAL_COUNT);
         minNanosByInterval[slot] = minNanos;
         maxNanosByInterval[slot] = maxNanos;
+        long spreadNanos = maxNanos - minNanos;
+        boolean isDelayed = spreadNanos > NOTICEABLE_DELAY_NANOS && spreadNanos <= 2 * MAX_ORDINARY_DELAY_NANOS;
+        delayedShare += ((isDelayed ? 1 : 0) - delayedShare) / SHARE_INTERVAL_COUNT;
         minNanos = Long.MAX_VALUE;
         maxNanos = 0;
         int count = (int) Math.min(closedCount, INTERVAL_COUNT);
@@ -80,7 +91,8 @@ final class RoundTripHistory {
             long delayNanos = copySorted(maxNanosByInterval, count)[count - RECURRENCE_COUNT] - shortestNanos;
             long marginNanos =
                     delayNanos * 3 / 2 + EXCESS_DELAY_FACTOR * Math.max(0, delayNanos - MAX_ORDINARY_DELAY_NANOS);
-            recentTimeoutNanos = shortestNanos + Math.max(minMarginNanos, marginNanos);
+            long backlogNanos = delayedShare >= MIN_DELAYED_SHARE ? BACKLOG_NANOS : 0;
+            recentTimeoutNanos = shortestNanos + Math.max(minMarginNanos + backlogNanos, marginNanos);
             minStallNanos = Math.min(
                     recentTimeoutNanos, shortestNanos + Math.max(minMarginNanos, 2 * MAX_ORDINARY_DELAY_NANOS));
         }

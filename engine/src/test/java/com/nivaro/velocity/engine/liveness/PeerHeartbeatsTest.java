@@ -51,6 +51,20 @@ class PeerHeartbeatsTest {
     }
 
     @Test
+    void allowsForTheBacklogOfAPeerThatPausesForUpTo20Millis() {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int count = 0; count < 3_600; count++) {
+            suspicionCount = count == 60 ? 0 : suspicionCount;
+            runForMillis(1 + (int) (1_000 * random.nextExponential()), 2);
+            pauseForMillis(random.nextInt(1, 21) * 5 / 4);
+        }
+
+        assertThat(suspicionCount)
+                .as("suspicions in the hour after the first minute")
+                .isLessThanOrEqualTo(3);
+    }
+
+    @Test
     void acceptsALinkThatStaysSlow() {
         runForMillis(5_000, 2);
         runForMillis(MINUTE_MILLIS, 300);
