@@ -181,6 +181,18 @@ class OwnershipTest {
     }
 
     @Test
+    void returnsOwnershipAsSoonAsTheFirstTimeIfThePreferredOwnerHasKeptItForTenSeconds() {
+        TestGroup group = TestGroup.startGroup();
+        for (int faultCount = 0; faultCount < 5; faultCount++) {
+            group.isolateNode(1);
+            group.runForMillis(500);
+            group.healLinks();
+            assertThat(group.waitUntil(() -> group.getReplica(1).canPropose())).isLessThan(3_100);
+            group.runForMillis(10_000);
+        }
+    }
+
+    @Test
     void movesOwnershipFromAStallingNodeOnlyToOneThatStallsMuchLess() {
         TestGroup group = TestGroup.startGroup();
         group.nodes.forEach(node -> node.stallPercent = node.id == 1 ? 60 : 20);

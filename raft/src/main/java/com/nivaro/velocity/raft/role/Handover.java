@@ -17,6 +17,9 @@ public final class Handover {
     /** Each millisecond in which the preferred owner is unhealthy cancels this many of its healthy time. */
     private static final int UNHEALTHY_TIME_WEIGHT = 10;
 
+    /** A preferred owner that has kept the partition for this many delays has not flapped. */
+    private static final int STABLE_DELAY_COUNT = 3;
+
     private static final long UNKNOWN_OFFSET = -1;
 
     private final ReplicaContext context;
@@ -52,6 +55,9 @@ public final class Handover {
 
     /** Starts a new term of ownership. The back-off is kept, since flapping spans epochs. */
     void reset() {
+        if (context.activeNanos - lastFailbackNanos > STABLE_DELAY_COUNT * context.options.preferredOwnerDelayNanos()) {
+            backoffShift = Math.max(0, backoffShift - 1);
+        }
         target = null;
         sampledIndex = 0;
         stalledIndex = 0;
