@@ -74,8 +74,9 @@ abstract class ShardRaftHost implements RaftHost {
     }
 
     @Override
-    public boolean tryBeginCatchUpStep() {
-        return context.catchUpBudget().tryBeginStep(partition, context.host().getMonotonicNanos());
+    public boolean tryBeginCatchUpStep(boolean isVoter) {
+        return context.catchUpBudget()
+                .tryBeginStep(partition, isVoter, context.host().getMonotonicNanos());
     }
 
     @Override

@@ -34,6 +34,30 @@ class LogMemoryTest {
         assertThat(owner.replica.getUnappliedBytes()).isZero();
     }
 
+    @Test
+    void takesABacklogOnlyAsFastAsItAppliesItUntilACommitNeedsTheReplica() {
+        // A follower applies one entry per step, and could receive ten.
+        TestGroup group = TestGroup.startGroup(
+                RaftOptions.DEFAULTS.withSizeLimits(new SizeLimits(1000, 400, 1, 1 << 20, 1 << 20)));
+        group.isolateNode(3);
+        for (int count = 0; count < 3_000; count++) {
+            group.proposeValue(2);
+        }
+        group.waitUntil(() -> group.getNode(1).appliedValues.size() > 3_000);
+        group.healLinks();
+        group.runForMillis(500);
+        RaftReplica returned = group.getReplica(3);
+        assertThat(returned.getAppliedIndex()).isGreaterThan(400);
+        assertThat(returned.getLastIndex() - returned.getAppliedIndex()).isLessThan(100);
+
+        group.isolateNode(2);
+        group.proposeValue(3);
+
+        assertThat(group.waitUntil(() -> group.getNode(1).appliedValues.contains(3)))
+                .isLessThan(1_000);
+        assertThat(returned.getLastIndex() - returned.getAppliedIndex()).isGreaterThan(1_000);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1 << 16, 1 << 20, 40 << 20, 1L << 40})
     void fitsTheLimitsOfAReplicaIntoItsShare(long memoryBytes) {

@@ -3,6 +3,7 @@ package com.nivaro.velocity.engine.context;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -12,6 +13,7 @@ class CatchUpBudgetTest {
 
     private final CatchUpBudget budget = new CatchUpBudget();
     private long nowNanos;
+    private boolean areVoters;
 
     @ParameterizedTest
     @ValueSource(ints = {1, 6, 48})
@@ -35,12 +37,21 @@ class CatchUpBudgetTest {
         assertThat(runPoll(entryCounts, otherNanos)).isEqualTo(otherNanos / 4);
     }
 
+    @Test
+    void givesVotersAsMuchTimeAsTheOtherWork() {
+        areVoters = true;
+        int[] entryCounts = new int[2];
+        runPoll(entryCounts, 8_000_000);
+
+        assertThat(runPoll(entryCounts, 8_000_000)).isEqualTo(8_000_000);
+    }
+
     /** Returns the time that the endless backlogs have taken. */
     private long runPoll(int[] entryCounts, long otherNanos) {
         long startNanos = nowNanos;
         budget.beginPoll(nowNanos);
         for (int partition = 0; partition < entryCounts.length; partition++) {
-            while (budget.tryBeginStep(partition, nowNanos)) {
+            while (budget.tryBeginStep(partition, areVoters, nowNanos)) {
                 nowNanos += ENTRY_NANOS;
                 entryCounts[partition]++;
                 budget.endStep(nowNanos);

@@ -56,7 +56,7 @@ public interface RaftHost {
     }
 
     /** Returns whether this replica, which is far behind, may apply one more entry in this poll. {@link #endCatchUpStep} follows it. */
-    default boolean tryBeginCatchUpStep() {
+    default boolean tryBeginCatchUpStep(boolean isVoter) {
         return true;
     }
 

@@ -59,6 +59,11 @@ public record RaftOptions(
             return (long) backlogBytes + inFlightBytes;
         }
 
+        /** Returns the size of unapplied entries at which a replica that no commit waits for asks the owner to pause. */
+        public int getCatchUpBacklogBytes() {
+            return getInFlightBytes(true);
+        }
+
         public int getInFlightBytes(boolean isCatchingUp) {
             return isCatchingUp ? Math.ceilDiv(inFlightBytes, CATCH_UP_IN_FLIGHT_DIVISOR) : inFlightBytes;
         }

@@ -38,7 +38,7 @@ public final class UnappliedEntries {
                 && !context.host.isStateMissing()
                 && !context.host.isApplyBlocked()
                 && tryLoadNext()) {
-            if (remainingBytes <= 0 || (isCatchingUp && !context.host.tryBeginCatchUpStep())) {
+            if (remainingBytes <= 0 || (isCatchingUp && !context.host.tryBeginCatchUpStep(context.getOwnMask() != 0))) {
                 context.requestPoll();
                 break;
             }

@@ -25,6 +25,11 @@ public final class FollowerRole implements Role {
 
     private boolean isQuorumWithOwner;
     private long ownerRound;
+    private long ownerCommitIndex;
+
+    /** When the owner had last committed further, or everything that it has synced. */
+    private long commitProgressNanos;
+
     private long acknowledgedIndex;
     private boolean isAnswerDue;
     private boolean wasPaused;
@@ -68,6 +73,10 @@ public final class FollowerRole implements Role {
             rejectionHint = null;
         }
         ownerRound = Math.max(ownerRound, append.ownerRound());
+        if (append.commitIndex() > ownerCommitIndex || append.commitIndex() >= append.durableIndex()) {
+            commitProgressNanos = context.activeNanos;
+        }
+        ownerCommitIndex = Math.max(ownerCommitIndex, append.commitIndex());
         isAnswerDue |= append.hasFlag(Append.URGENT);
         context.checkpoints.setPeerNeededIndex(append.peerNeededIndex());
         needsUnloadableCheckpoint =
@@ -100,7 +109,8 @@ public final class FollowerRole implements Role {
         long durableMatchIndex = Math.min(matchIndex, log.getDurableIndex());
         RaftOptions.SizeLimits limits = context.options.sizeLimits();
         long backlogBytes = log.getCommitIndex() > log.getAppliedIndex() ? log.getUnappliedBytes() : 0;
-        boolean isPaused = backlogBytes > limits.backlogBytes();
+        boolean isPaused = backlogBytes > limits.backlogBytes()
+                || (backlogBytes > limits.getCatchUpBacklogBytes() && isDispensable());
         if (hasDiverged
                 || !(isUrgent || isAnswerDue || durableMatchIndex > acknowledgedIndex || isPaused != wasPaused)) {
             return;
@@ -132,6 +142,17 @@ public final class FollowerRole implements Role {
         wasPaused = isPaused;
         isAnswerDue = false;
         rejectionHint = null;
+    }
+
+    /**
+     * Returns whether the group commits without this replica. It then takes entries only as fast as it applies them, because
+     * a burst would delay the group's own messages and syncs ({@code journal/design/returns-and-moves.md}).
+     */
+    private boolean isDispensable() {
+        return ownerCommitIndex > matchIndex
+                && context.activeNanos - commitProgressNanos <= 2 * context.options.heartbeatNanos()
+                && !context.host.isStateMissing()
+                && !context.host.isApplyBlocked();
     }
 
     private void reject(int ownerNodeId, Append append) {
