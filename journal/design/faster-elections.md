@@ -41,8 +41,9 @@ The second change costs elections on a machine that stalls for over 45 ms every 
 | The same, 5% | 6 runs of 2 minutes | 84; 89 without it |
 | The same, 20% | 6 runs of 2 minutes | 64 |
 
-A real shard at peak answers a heartbeat an estimated 3 ms after its pause has ended, once it has read its backlog. Pauses of up to 24 ms stand for that. They caused 4 changes of owner in a simulated hour, which is close to the
-target of 6, because the last 16 seconds sometimes hold no three long pauses. Delays of 10 to 40 ms in a fifth of the last half minute therefore add 5 ms to the margin.
+A real shard at peak answers a heartbeat an estimated 3 ms after its pause has ended, once it has read its backlog. The last 16 seconds sometimes hold no three long pauses, and the margin is then too short for that.
+Delays of 10 to 40 ms in a fifth of the last half minute therefore add 5 ms to it. With pauses of up to 25 ms, one peer in `PeerHeartbeatsTest` had 16 suspicions in an hour without that rule, and has at most 3 with it.
+The rule needs about 20 s of pauses first: 30 simulated runs of 2 minutes with pauses of up to 24 ms had 4 changes of owner, both with it and without it.
 
 More noise causes fewer elections, because it raises the timeout, so they do not sustain themselves. With little noise each stall above the timeout has its own.
 
