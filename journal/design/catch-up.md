@@ -124,4 +124,8 @@ The catch-up follows an outage of 3 million events, and used DEFLATE. From the s
 
 At 39,111 files, a status request cost shard 0 a total of 0.31 ms and the other shard 0.12 ms, with their wake-ups and socket calls, on that machine. A node without files had the same sum, 0.48 ms in the same tool.
 Building the status was a tenth of shard 0's samples. The `periodic` threads took 15 ms per second instead of 495, since they measure a store again only after it has changed.
-The `filter` thread still visits every index file four times per second, and for each filter that it loads.
+
+A second measurement, at 28,630 files and a load of 80 on that machine, gave shard 0 0.32 and 0.41 ms in all, so **the limit of 0.2 ms is not shown**. Nothing in its profile grows with the files. Two fifths of building the status
+were the node's counters, and the rest cold code and cache misses. Collecting those counters on another thread would save about 0.1 ms and add a wake-up, and was not built.
+
+The `filter` thread had visited every index file four times per second, and for each filter that it loaded: it used 39 CPU s during that start. It now queues a 64th of the loads per scan, and scans only after a change. The queue alone gave 12.6 s.

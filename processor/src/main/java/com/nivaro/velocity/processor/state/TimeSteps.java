@@ -97,10 +97,13 @@ public record TimeSteps(PartitionComponents components) {
 
     /** Returns the time from which no aggregate lacks events because log time was set back. */
     public long getCompletionTime() {
-        return listClocks().stream()
-                .mapToLong(TableClock::getCompletionTime)
-                .max()
-                .orElse(0);
+        long time = 0;
+        for (StreamDefinition stream : components.getSchema().getStreams()) {
+            for (KeyWindows key : components.windows().listWindows(stream.id())) {
+                time = Math.max(time, key.getColumns().getStore().getLatestCompletionTime());
+            }
+        }
+        return time;
     }
 
     void writeCheckpoint(ByteWriter metadata) {

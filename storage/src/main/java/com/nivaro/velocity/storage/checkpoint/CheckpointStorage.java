@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.checkpoint;
 
+import java.util.ArrayList;
 import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.storage.file.AdaptiveRates;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
@@ -43,6 +44,9 @@ public final class CheckpointStorage implements AutoCloseable {
     private final Pacer filterPacer;
     private final StoreContext context;
     private final Map<Integer, PartitionStore> stores = new ConcurrentHashMap<>();
+    private volatile CounterSums counterSums = new CounterSums(List.of(), Map.of());
+
+    private record CounterSums(List<Map<String, Long>> terms, Map<String, Long> sums) {}
 
     /** Creates {@code directory} if it is absent. */
     public CheckpointStorage(Path directory, CheckpointOptions options) throws IOException {
@@ -162,9 +166,22 @@ public final class CheckpointStorage implements AutoCloseable {
 
     /** Adds the figures of all stores. Does not block. */
     public void addCounters(Map<String, Long> counters) {
-        Map<String, Long> sums = new HashMap<>();
-        stores.values().forEach(store -> store.addCounters(sums));
-        counters.putAll(sums);
+        List<Map<String, Long>> terms = new ArrayList<>();
+        long dictionaryBytes = 0;
+        for (PartitionStore store : stores.values()) {
+            terms.add(store.getFileCounters());
+            dictionaryBytes += store.getDictionaryBytes();
+        }
+        CounterSums last = counterSums;
+        // Unchanged maps are identical, so the comparison reads none of them.
+        if (!last.terms.equals(terms)) {
+            Map<String, Long> sums = new HashMap<>();
+            terms.forEach(term -> term.forEach((name, value) -> sums.merge(name, value, Long::sum)));
+            last = new CounterSums(terms, sums);
+        }
+        counterSums = new CounterSums(terms, last.sums);
+        counters.putAll(last.sums);
+        counters.put("dictionary_memory_bytes", dictionaryBytes);
         context.history().addCounters(counters);
     }
 

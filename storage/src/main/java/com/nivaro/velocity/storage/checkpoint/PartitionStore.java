@@ -193,13 +193,15 @@ public final class PartitionStore implements CheckpointContent, AutoCloseable {
         return true;
     }
 
-    /** Adds this store's figures to the sums in {@code counters}. Does not block. */
-    public void addCounters(Map<String, Long> counters) {
+    /** Returns the figures of the files. It is the same map until they change. Does not block. */
+    Map<String, Long> getFileCounters() {
+        return files.getCounters();
+    }
+
+    /** Returns the size of the dictionaries in memory. Does not block. */
+    long getDictionaryBytes() {
         StoreDirectory current = files.findDirectory();
-        if (current != null) {
-            files.getCounters().forEach((name, value) -> counters.merge(name, value, Long::sum));
-            counters.merge("dictionary_memory_bytes", current.history().getDictionaryBytes(), Long::sum);
-        }
+        return current == null ? 0 : current.history().getDictionaryBytes();
     }
 
     /** Returns the names of the files that the last checkpoint lists. Does not block. */

@@ -1,5 +1,8 @@
 package com.nivaro.velocity.storage.history.index;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.util.ArrayDeque;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -22,15 +25,27 @@ public final class FilterCache {
     /** Below this budget, the reads that a base run saves outweigh its merges ({@code journal/design/history-index.md}). */
     private static final int MIN_AMPLE_BITS_PER_KEY = 9;
 
+    /** One scan of all filters queues this fraction of them, so loading them does not take quadratic time. */
+    private static final int SCANS_PER_PASS = 64;
+
     final ProbeShare probeShare = new ProbeShare();
 
     private final Object rebalanceLock = new Object();
+
+    /** By falling benefit. Guarded by {@link #rebalanceLock}. */
+    private final ArrayDeque<Load> pendingLoads = new ArrayDeque<>();
+
+    /** Whether the last scan has found every filter as planned. Guarded by {@link #rebalanceLock}. */
+    private boolean isPlanLoaded;
     /** The number of planes that each published filter should have, or 0 until the next plan. */
     private final Map<SliceFilter, Integer> plannedCounts = new LinkedHashMap<>();
 
     private volatile long loadedBytes;
     private long budgetBytes;
     private boolean isPlanStale;
+
+    /** Whether {@link #pendingLoads} follow from the last plan. */
+    private boolean isPlanScanned;
     /** The last planes of every filter that stay on disk whatever the budget, because few keys reach the filters. */
     private int omittedPlaneCount;
     /** The benefit of the best plane that the plan leaves out. */
@@ -41,6 +56,8 @@ public final class FilterCache {
             this(filter, index, computeBenefit(filter.getSlice(), index));
         }
     }
+
+    private record Load(Plane firstPlane, int plannedCount) {}
 
     public FilterCache(long budgetBytes) {
         this.budgetBytes = requireBudget(budgetBytes);
@@ -62,37 +79,49 @@ public final class FilterCache {
      * RunIndex#getFilterFailure}; after another failure, the next call tries again.
      */
     public boolean rebalance(Pacer pacer) throws InterruptedIOException {
-        try {
-            return adjustPlanes(pacer);
-        } finally {
-            updateLoadedBytes();
+        synchronized (rebalanceLock) {
+            if (!isPlanCurrent() || (pendingLoads.isEmpty() && !isPlanLoaded)) {
+                try {
+                    scanFilters(pacer);
+                } finally {
+                    updateLoadedBytes();
+                }
+            }
+            Load load = pendingLoads.poll();
+            if (load == null) {
+                return false;
+            }
+            SliceFilter filter = load.firstPlane.filter;
+            long previousBytes = filter.getLoaded().getByteCount();
+            // One group of every filter saves more reads than all groups of a few.
+            boolean isEmpty = load.firstPlane.index == 0 && load.plannedCount >= 2 * FilterShape.GROUP_PLANE_COUNT;
+            boolean canProgress = tryLoadPlanes(filter, isEmpty ? FilterShape.GROUP_PLANE_COUNT : load.plannedCount, pacer);
+            addLoadedBytes(filter.getLoaded().getByteCount() - previousBytes);
+            return canProgress;
         }
     }
 
-    private boolean adjustPlanes(Pacer pacer) throws InterruptedIOException {
-        synchronized (rebalanceLock) {
-            Plane best = null;
-            int bestPlannedCount = 0;
-            for (Map.Entry<SliceFilter, Integer> entry : getPlan().entrySet()) {
-                SliceFilter filter = entry.getKey();
-                int loadedCount = filter.getLoaded().planeCount();
-                if (loadedCount > entry.getValue()) {
-                    tryLoadPlanes(filter, entry.getValue(), pacer);
-                } else if (loadedCount < entry.getValue() && filter.getDamage() == null) {
-                    var missing = new Plane(filter, loadedCount);
-                    if (best == null || missing.benefit > best.benefit) {
-                        best = missing;
-                        bestPlannedCount = entry.getValue();
-                    }
-                }
+    /** Unloads the planes beyond the plan, and queues the most useful loads. */
+    private void scanFilters(Pacer pacer) throws InterruptedIOException {
+        pendingLoads.clear();
+        isPlanLoaded = false;
+        Map<SliceFilter, Integer> plan = takePlan();
+        List<Load> loads = new ArrayList<>();
+        for (Map.Entry<SliceFilter, Integer> entry : plan.entrySet()) {
+            SliceFilter filter = entry.getKey();
+            int loadedCount = filter.getLoaded().planeCount();
+            if (loadedCount > entry.getValue()) {
+                tryLoadPlanes(filter, entry.getValue(), pacer);
+            } else if (loadedCount < entry.getValue() && filter.getDamage() == null) {
+                loads.add(new Load(new Plane(filter, loadedCount), entry.getValue()));
             }
-            if (best == null) {
-                return false;
-            }
-            // One group of every filter saves more reads than all groups of a few.
-            boolean isEmpty = best.index == 0 && bestPlannedCount >= 2 * FilterShape.GROUP_PLANE_COUNT;
-            return tryLoadPlanes(best.filter, isEmpty ? FilterShape.GROUP_PLANE_COUNT : bestPlannedCount, pacer);
         }
+        isPlanLoaded = plan.entrySet().stream()
+                .allMatch(entry -> entry.getKey().getLoaded().planeCount() == entry.getValue());
+        loads.stream()
+                .sorted(Comparator.comparingDouble(load -> -load.firstPlane.benefit))
+                .limit(Math.ceilDiv(plan.size(), SCANS_PER_PASS))
+                .forEach(pendingLoads::add);
     }
 
     /** Returns how many planes a new slice loads before it is published: those that beat a plane of the plan. */
@@ -127,8 +156,19 @@ public final class FilterCache {
                 .sum();
     }
 
-    private synchronized Map<SliceFilter, Integer> getPlan() {
+    /** The next scan corrects the sum if the filter was replaced meanwhile. */
+    private synchronized void addLoadedBytes(long byteCount) {
+        loadedBytes = Math.max(0, loadedBytes + byteCount);
+    }
+
+    private synchronized boolean isPlanCurrent() {
         updatePlan();
+        return isPlanScanned;
+    }
+
+    private synchronized Map<SliceFilter, Integer> takePlan() {
+        updatePlan();
+        isPlanScanned = true;
         return new LinkedHashMap<>(plannedCounts);
     }
 
@@ -158,6 +198,7 @@ public final class FilterCache {
             }
         }
         isPlanStale = false;
+        isPlanScanned = false;
     }
 
     /** Returns whether the next call of {@link #rebalance} can make progress. */
