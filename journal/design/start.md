@@ -39,3 +39,16 @@ For 150,000 cards that took a warm load from 4.5 to 5.0 s per GiB to 3.5 to 4.0,
 
 So a kill costs twice a complete snapshot, instead of five to ten times. **The limit is still missed.** Records take 43% of the time, added events 30%, and the large sets of distinct values 11%.
 Skipping each input that a later part of a pass overrides would save a third of the added events, but needs the writer's hash seed and a rule for spilled sections. It was not built.
+
+## Running totals
+
+`payments.yaml` has no snapshot: a start adds every event of the last 5 minutes to its card and its merchant. For 37.5 million events and 3.0 GiB that took 11.1 to 13.3 CPU s per GiB in three runs, or 0.9 µs per event. **The limit is missed, and nothing was gained.**
+
+The profile is flat, and about a third of it is cache misses. The limit leaves 0.24 µs per event, of which zeroing new pages and loading the dictionaries already take half.
+
+| Option | Verdict |
+|---|---|
+| Write an image of the totals | It loads at about 1 s per GiB, but may be only 18 s old at peak. That writes over 700 bytes per event, where all writes may total 135 |
+| Sort the events by key, and build the tables in order | It removes most misses, and would reach about 5 s per GiB by the profile. It needs a second way to build every structure, and was not built |
+
+A whole zone's window at peak costs 35 to 40 CPU s, which is half of the [warm-up](warm-up.md#who-gets-one).

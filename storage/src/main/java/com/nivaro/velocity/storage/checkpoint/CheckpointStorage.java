@@ -1,6 +1,5 @@
 package com.nivaro.velocity.storage.checkpoint;
 
-import java.util.ArrayList;
 import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.storage.file.AdaptiveRates;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
@@ -15,6 +14,7 @@ import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,15 +1,15 @@
 package com.nivaro.velocity.storage.history.index;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.ArrayDeque;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.channels.ClosedByInterruptException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import org.slf4j.Logger;
@@ -95,7 +95,8 @@ public final class FilterCache {
             long previousBytes = filter.getLoaded().getByteCount();
             // One group of every filter saves more reads than all groups of a few.
             boolean isEmpty = load.firstPlane.index == 0 && load.plannedCount >= 2 * FilterShape.GROUP_PLANE_COUNT;
-            boolean canProgress = tryLoadPlanes(filter, isEmpty ? FilterShape.GROUP_PLANE_COUNT : load.plannedCount, pacer);
+            boolean canProgress =
+                    tryLoadPlanes(filter, isEmpty ? FilterShape.GROUP_PLANE_COUNT : load.plannedCount, pacer);
             addLoadedBytes(filter.getLoaded().getByteCount() - previousBytes);
             return canProgress;
         }
