@@ -24,11 +24,14 @@ public final class EntryPacker {
 
     private static final int MAX_ROW_COUNT = 0xFF >>> EntryUnpacker.ROW_COUNT_SHIFT;
 
+    /** A failed derivation throws, which takes longer than packing a whole entry, and usually fails for the next one too. */
+    private static final int ENTRIES_PER_FAILED_DERIVATION = 256;
+
     private final RowTemplate[] templates = {new RowTemplate(), new RowTemplate()};
     private final boolean[] isTemplateWritten = new boolean[templates.length];
 
-    /** Limits the exceptions of {@link #tryDeriveTemplate} to one per entry and template. */
-    private final boolean[] hasDerivationFailed = new boolean[templates.length];
+    /** By template: the {@link #entryCount} from which {@link #tryDeriveTemplate} tries again. */
+    private final long[] nextDerivationCounts = new long[templates.length];
 
     private final ByteReader commands = new ByteReader();
     private final ByteReader runs = new ByteReader();
@@ -37,6 +40,7 @@ public final class EntryPacker {
     private final ByteWriter output = new ByteWriter();
     private final ByteWriter firstRow = new ByteWriter();
     private byte[] array = {};
+    private long entryCount;
 
     /** The command of the rows of the template {@link #APPENDS}. */
     private CommandType appendType = CommandType.APPEND;
@@ -91,7 +95,7 @@ public final class EntryPacker {
         array = payload.getArray();
         coveredEnd = offset;
         Arrays.fill(isTemplateWritten, false);
-        Arrays.fill(hasDerivationFailed, false);
+        entryCount++;
         output.clear();
         output.writeBytes(array, 0, offset).writeInt(length).writeInt(EntryUnpacker.MARKER);
         return true;
@@ -166,7 +170,7 @@ public final class EntryPacker {
     }
 
     private boolean tryDeriveTemplate(int index, int rowStart, ByteReader body) {
-        if (hasDerivationFailed[index]) {
+        if (entryCount < nextDerivationCounts[index]) {
             return false;
         }
         RowTemplate template = templates[index];
@@ -175,7 +179,7 @@ public final class EntryPacker {
             return index == APPENDS ? tryAddAppendSteps(template, body) : tryAddDeltaSteps(template, body);
         } catch (MalformedDataException _) {
             // A template is only a guess of the row's structure. It is wrong for a guard with the state of a local key.
-            hasDerivationFailed[index] = true;
+            nextDerivationCounts[index] = entryCount + ENTRIES_PER_FAILED_DERIVATION;
             return false;
         }
     }
