@@ -406,6 +406,10 @@ public final class ReadQueue {
             read.request.refuse(ErrorCode.OVERLOADED, "the replica could not read its history in time");
             return;
         }
+        if (historyRead.getMinOffset() > state.getOffset()) {
+            read.request.refuse(ErrorCode.POSITION_NOT_REACHED, "the replica has not reached the cursor");
+            return;
+        }
         if (runningQueryCount == EngineOptions.MAX_HISTORY_QUERY_COUNT || budget.isExhausted()) {
             blockRead(read, blockedReads);
             return;

@@ -9,6 +9,11 @@ public interface HistoryRead extends PreparedRead {
     /** Returns a query of the partition's present state, which the caller must close. */
     HistoryQuery beginQuery();
 
+    /** Returns the offset that the replica must have reached, because the answer would otherwise have a gap. */
+    default long getMinOffset() {
+        return 0;
+    }
+
     @Override
     default byte[][] getRecordKeys() {
         return new byte[0][];

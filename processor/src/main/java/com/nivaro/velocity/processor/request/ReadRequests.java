@@ -14,6 +14,7 @@ import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.history.EventListing;
 import com.nivaro.velocity.processor.history.HistoryPageQuery;
+import com.nivaro.velocity.processor.history.HistoryQuery;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.ArchivedDecisions;
 import com.nivaro.velocity.processor.state.PartitionComponents;
@@ -117,7 +118,7 @@ public final class ReadRequests {
         var identity = new ByteReader(body.getArray(), body.getOffset(), body.getRemaining());
         validator.validateOwnKey(identity, validator.readStream(identity).getPrimaryKey());
         ListRequestBody request = ListRequestBody.read(body);
-        return () -> new EventListing(components, request);
+        return new ListingRead(components, request);
     }
 
     private HistoryRead prepareHistoryPage(ByteReader body) {
@@ -226,6 +227,18 @@ public final class ReadRequests {
             } else {
                 sources.writeSourceOffsets(answer);
             }
+        }
+    }
+
+    private record ListingRead(PartitionComponents components, ListRequestBody request) implements HistoryRead {
+        @Override
+        public HistoryQuery beginQuery() {
+            return new EventListing(components, request);
+        }
+
+        @Override
+        public long getMinOffset() {
+            return request.cursor().isEmpty() ? 0 : request.getEndOffset() - 1;
         }
     }
 

@@ -13,10 +13,15 @@ import com.nivaro.velocity.client.ListRequest;
 import com.nivaro.velocity.client.ListedEvent;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.ListRequestBody;
 import com.nivaro.velocity.server.InProcessCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -200,6 +205,24 @@ class EventListTest {
                                 .handle((_, failure) -> String.valueOf(failure))
                                 .join()))
                 .anyMatch(message -> message.contains("another stream or key"));
+    }
+
+    @Test
+    void givesNoPageWithAGapBeforeItsCursor() {
+        client.append(STREAM, createCharge("e1", "behind", 1));
+        EventPage page = client.listEvents(STREAM, ListRequest.forKey("behind"));
+        var key = new ByteWriter();
+        String hash = (String) page.events().getFirst().fields().get("card");
+        PackedText.write(key, hash.substring(hash.lastIndexOf(':') + 1));
+        String laterCursor = new ListRequestBody(0, key.toByteArray(), 1, 0, 0, "")
+                .createCursor(page.position().offset() + (1L << 40));
+        ReadOptions stale = ReadOptions.DEFAULTS.withMaxStalenessMillis(60_000).withTimeout(Duration.ofSeconds(2));
+
+        assertThatThrownBy(() ->
+                        client.listEvents(STREAM, ListRequest.forKey("behind").withCursor(laterCursor), stale))
+                .isInstanceOfSatisfying(
+                        VelocityException.class,
+                        refusal -> assertThat(refusal.isRetryable()).isTrue());
     }
 
     /** Appends and refunds events of {@code card} among those of other cards, and takes checkpoints. */
