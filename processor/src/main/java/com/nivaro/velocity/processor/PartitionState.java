@@ -440,6 +440,11 @@ public final class PartitionState implements AutoCloseable {
         return components.windows().sweep(getLogTime());
     }
 
+    /** Declares that this state is never restored and admits every write. It then takes no snapshots, and never {@link #hasFullWindowTable}. */
+    public void makeTransient() {
+        components.windows().makeTransient();
+    }
+
     /** Makes {@link #sweep} complete a snapshot of the windows without waiting for inputs, which shortens the next start. */
     public void requestWindowSnapshot() {
         components.windows().getSnapshots().requestPass();

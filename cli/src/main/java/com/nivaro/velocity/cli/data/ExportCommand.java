@@ -27,6 +27,7 @@ import com.nivaro.velocity.server.storage.StoredPartition;
 import com.nivaro.velocity.storage.backup.ObjectStore;
 import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
 import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
+import com.nivaro.velocity.storage.checkpoint.PartitionStore;
 import com.nivaro.velocity.storage.file.Directories;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,7 +36,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.commons.io.function.IOFunction;
@@ -114,10 +115,12 @@ public final class ExportCommand implements Callable<Integer> {
 
     private void exportCluster() throws IOException {
         try (VelocityClient client = cluster.connectClient(REQUEST_TIMEOUT)) {
-            SchemaDescriptor schema =
-                    new ConfirmedSchema(client, REQUEST_TIMEOUT).waitForSchema(new RetryPolicy(System.err::println));
+            var schemas = new ConfirmedSchema(client, REQUEST_TIMEOUT);
+            var retries = new RetryPolicy(System.err::println);
             var reader = new HistoryReader(client);
-            var source = new ClusterSource(reader, getStreamId(schema), System.err::println);
+            int streamId = getStreamId(schemas.waitForSchema(retries));
+            var source = new ClusterSource(reader, streamId, System.err::println);
+            SchemaDescriptor schema = schemas.waitForSchema(retries);
             writeFile(
                     schema,
                     reader.getHashPrefix(streamName),
@@ -146,11 +149,11 @@ public final class ExportCommand implements Callable<Integer> {
                                 output.reportProgress(() ->
                                         "read %s of %s partitions of the backup".formatted(count, partitionCount));
                             });
-                            try (var source = new StoreSource(
-                                    schema,
-                                    partitionCount,
-                                    partition -> Objects.requireNonNull(partitions.get(partition))
-                                            .store())) {
+                            List<PartitionStore> stores = new TreeMap<>(partitions)
+                                    .values().stream()
+                                            .map(StoredPartition::store)
+                                            .toList();
+                            try (var source = new StoreSource(schema, stores)) {
                                 return export.apply(source);
                             }
                         } finally {

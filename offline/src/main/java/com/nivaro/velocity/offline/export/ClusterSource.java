@@ -29,19 +29,29 @@ public final class ClusterSource implements HistorySource {
 
     private final HistoryReader reader;
     private final ClusterLayout layout;
-    private final int streamId;
+
     private final Consumer<String> log;
     private final Semaphore permits = new Semaphore(MAX_REQUEST_COUNT, true);
 
     /** By partition, the node that has given the last hint, which no other can use. */
     private final AtomicIntegerArray nodeIds;
 
-    public ClusterSource(HistoryReader reader, int streamId, Consumer<String> log) {
+    private final long[] lastOffsets;
+
+    /** Reads the last offsets, so a schema that is confirmed afterwards covers every record. */
+    public ClusterSource(HistoryReader reader, int streamId, Consumer<String> log) throws IOException {
         this.reader = reader;
-        this.streamId = streamId;
+
         this.log = log;
         layout = reader.getLayout();
         nodeIds = new AtomicIntegerArray(layout.getPartitionCount());
+        lastOffsets = new long[layout.getPartitionCount()];
+        var emptyPage = new HistoryRequestBody(streamId, 0, 0, 0, 0, 0, new byte[0]);
+        for (int partition = 0; partition < lastOffsets.length; partition++) {
+            lastOffsets[partition] = sendRequest(partition, emptyPage, ReadOptions.DEFAULTS)
+                    .position()
+                    .offset();
+        }
     }
 
     @Override
@@ -50,11 +60,8 @@ public final class ClusterSource implements HistorySource {
     }
 
     @Override
-    public long readLastOffset(int partition) throws IOException {
-        return sendRequest(
-                        partition, new HistoryRequestBody(streamId, 0, 0, 0, 0, 0, new byte[0]), ReadOptions.DEFAULTS)
-                .position()
-                .offset();
+    public long getLastOffset(int partition) {
+        return lastOffsets[partition];
     }
 
     /** Any replica that has reached the last offset may answer. If data loss has taken that, the token is refused. */

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.offline.export;
 
+import com.nivaro.velocity.ingest.EventFormat;
 import com.nivaro.velocity.offline.table.Column;
 import com.nivaro.velocity.offline.table.FieldColumns;
 import com.nivaro.velocity.offline.table.Row;
@@ -54,7 +55,8 @@ public final class ExportColumns {
         kindColumn = Column.addColumn(columns, KIND, Column.Type.STRING, false);
         idColumn = Column.addColumn(columns, "id", Column.Type.STRING, true);
         timeColumn = Column.addColumn(columns, "time", Column.Type.TIMESTAMP, true);
-        fields = new FieldColumns(columns, stream.fields(), _ -> true, "", hashPrefix);
+        fields = new FieldColumns(
+                columns, stream.fields(), _ -> true, field -> EventFormat.isKeyField(stream, field), "", hashPrefix);
         partitionColumn = Column.addColumn(columns, "_partition", Column.Type.INT, false);
         offsetColumn = Column.addColumn(columns, "_offset", Column.Type.INT, true);
         logTimeColumn = Column.addColumn(columns, LOG_TIME, Column.Type.TIMESTAMP, true);
@@ -66,10 +68,16 @@ public final class ExportColumns {
         idempotencyKeyColumn = Column.addColumn(columns, IDEMPOTENCY_KEY, Column.Type.STRING, true);
         for (SchemaDescriptor.Decision decision : stream.decisions()) {
             parametersByDecision.add(new FieldColumns(
-                    columns, decision.parameters(), _ -> true, formatParameterPrefix(decision.name()), hashPrefix));
+                    columns,
+                    decision.parameters(),
+                    _ -> true,
+                    _ -> false,
+                    formatParameterPrefix(decision.name()),
+                    hashPrefix));
         }
-        newValues = new FieldColumns(columns, stream.fields(), SchemaDescriptor.Field::mutable, "_new__", hashPrefix);
-        state = new FieldColumns(columns, stream.stateFields(), _ -> true, "_state__", hashPrefix);
+        newValues = new FieldColumns(
+                columns, stream.fields(), SchemaDescriptor.Field::mutable, _ -> false, "_new__", hashPrefix);
+        state = new FieldColumns(columns, stream.stateFields(), _ -> true, _ -> false, "_state__", hashPrefix);
     }
 
     public static String formatParameterPrefix(String decisionName) {

@@ -17,7 +17,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
-import org.apache.commons.io.function.Uncheck;
 
 /**
  * Merges the partitions of a stream by log time, each in its log order, and writes the rows. Threads read the pages and
@@ -31,6 +30,9 @@ public final class Exporter {
     private static final int TOTAL_PAGE_BYTES = 48 << 20;
 
     private static final int MIN_PAGE_BYTES = 64 << 10;
+
+    /** The thread that merges cannot feed more. */
+    private static final int MAX_THREAD_COUNT = 16;
 
     /**
      * What to export.
@@ -53,7 +55,8 @@ public final class Exporter {
     private final TableFormat format;
     private final TableFile file;
     private final Listener listener;
-    private final int threadCount = Runtime.getRuntime().availableProcessors();
+    private final int threadCount =
+            Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
     private final ArrayDeque<PendingChunk> pendingChunks = new ArrayDeque<>();
 
     public Exporter(
@@ -77,17 +80,10 @@ public final class Exporter {
         if (saved != null) {
             return ExportPosition.decode(saved);
         }
-        try (ExecutorService pool = Executors.newFixedThreadPool(threadCount)) {
-            List<CompletableFuture<Long>> offsets = IntStream.range(0, source.getPartitionCount())
-                    .mapToObj(partition -> CompletableFuture.supplyAsync(
-                            () -> Uncheck.get(() -> source.readLastOffset(partition)), pool))
-                    .toList();
-            return new ExportPosition(
-                    0,
-                    0,
-                    new long[offsets.size()],
-                    offsets.stream().mapToLong(CompletableFuture::join).toArray());
-        }
+        long[] lastOffsets = IntStream.range(0, source.getPartitionCount())
+                .mapToLong(source::getLastOffset)
+                .toArray();
+        return new ExportPosition(0, 0, new long[lastOffsets.length], lastOffsets);
     }
 
     /** Writes the rows that the file lacks, and returns the final position. It does not complete the file. */

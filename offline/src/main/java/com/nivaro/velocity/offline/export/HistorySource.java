@@ -8,8 +8,8 @@ import java.io.IOException;
 public interface HistorySource {
     int getPartitionCount();
 
-    /** Returns an offset that follows every record to export. It may block. */
-    long readLastOffset(int partition) throws IOException;
+    /** Returns an offset that no record to export exceeds. */
+    long getLastOffset(int partition);
 
     /** It may block. */
     HistoryPage readPage(int partition, HistoryRequestBody request) throws IOException;

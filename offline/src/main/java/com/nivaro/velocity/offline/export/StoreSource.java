@@ -11,43 +11,39 @@ import com.nivaro.velocity.protocol.frame.HistoryPage;
 import com.nivaro.velocity.protocol.frame.HistoryRequestBody;
 import com.nivaro.velocity.storage.checkpoint.PartitionStore;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import org.jspecify.annotations.Nullable;
 
 /** Reads the pages of partitions whose checkpoints are in local stores, such as those that a backup has been restored to. */
 public final class StoreSource implements HistorySource, AutoCloseable {
-    /** Is called once for each partition, from several threads. */
-    public interface StoreOpener {
-        PartitionStore openStore(int partition) throws IOException;
-    }
-
     /** The state has no windows, because a page needs only its schema, its offset and its retention horizon. */
     private record Partition(PartitionStore store, PartitionState state) {}
 
-    private final Schema schema;
-    private final StoreOpener opener;
-    private final AtomicReferenceArray<@Nullable Partition> partitions;
+    private final List<Partition> partitions = new ArrayList<>();
 
-    public StoreSource(Schema schema, int partitionCount, StoreOpener opener) {
-        this.schema = schema;
-        this.opener = opener;
-        partitions = new AtomicReferenceArray<>(partitionCount);
+    /** {@code stores} are by partition, and have a checkpoint. */
+    public StoreSource(Schema schema, List<PartitionStore> stores) {
+        for (PartitionStore store : stores) {
+            byte[] metadata = Objects.requireNonNull(store.getCheckpoint()).metadata();
+            partitions.add(
+                    new Partition(store, new PartitionState(schema, partitions.size(), stores.size(), 0, metadata)));
+        }
     }
 
     @Override
     public int getPartitionCount() {
-        return partitions.length();
+        return partitions.size();
     }
 
     @Override
-    public long readLastOffset(int partition) throws IOException {
-        return getPartition(partition).state.getOffset();
+    public long getLastOffset(int partition) {
+        return partitions.get(partition).state.getOffset();
     }
 
     @Override
     public HistoryPage readPage(int partition, HistoryRequestBody request) throws IOException {
-        Partition source = getPartition(partition);
+        Partition source = partitions.get(partition);
         if (request.streamId() >= source.state.getSchema().getStreams().size()) {
             // The stream was added after the partition's last entry.
             return new HistoryPage(request.lastOffset(), new byte[0], new byte[0]);
@@ -65,22 +61,6 @@ public final class StoreSource implements HistorySource, AutoCloseable {
     /** It leaves the stores open. */
     @Override
     public void close() {
-        for (int partition = 0; partition < partitions.length(); partition++) {
-            Partition opened = partitions.getAndSet(partition, null);
-            if (opened != null) {
-                opened.state.close();
-            }
-        }
-    }
-
-    private Partition getPartition(int partition) throws IOException {
-        Partition opened = partitions.get(partition);
-        if (opened == null) {
-            PartitionStore store = opener.openStore(partition);
-            byte[] metadata = Objects.requireNonNull(store.getCheckpoint()).metadata();
-            opened = new Partition(store, new PartitionState(schema, partition, partitions.length(), 0, metadata));
-            partitions.set(partition, opened);
-        }
-        return opened;
+        partitions.forEach(partition -> partition.state.close());
     }
 }

@@ -10,6 +10,7 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.ParquetFileReader;
@@ -102,11 +103,18 @@ public final class ExportFile extends RowSource {
                     List<IntFunction<@Nullable Object>> batch = names.stream()
                             .map(name -> openBatch(columns.getColumnReader(name)))
                             .toList();
+                    int rowBytes = (int) (names.stream()
+                                    .map(columns::getColumnReader)
+                                    .filter(column -> column.getColumnSchema().type() == PhysicalType.BYTE_ARRAY)
+                                    .mapToLong(column -> column.getBinaryOffsets()[columns.getRecordCount()])
+                                    .sum()
+                            / Math.max(1, columns.getRecordCount()));
                     for (int index = 0; index < columns.getRecordCount(); index++) {
                         int rowIndex = index;
                         long number = rowCount + index + 1;
                         consumer.accept(new LazyRow(
                                 number,
+                                rowBytes,
                                 () -> parser.parseRow(
                                         number, column -> batch.get(column).apply(rowIndex))));
                     }
@@ -168,6 +176,7 @@ public final class ExportFile extends RowSource {
                 lineNumber = record.getStartingLineNumber();
                 consumer.accept(new LazyRow(
                         lineNumber,
+                        record.getFields().stream().mapToInt(String::length).sum(),
                         () -> parser.parseRow(
                                 record.getStartingLineNumber(), column -> convertCell(record.getField(column)))));
             }
@@ -192,7 +201,7 @@ public final class ExportFile extends RowSource {
             String line = next;
             long number = ++lineCount;
             if (!line.isBlank()) {
-                consumer.accept(new LazyRow(number, () -> {
+                consumer.accept(new LazyRow(number, line.length(), () -> {
                     @Nullable Object[] cells = parseObject(line, columnsByName, names.size());
                     return parser.parseRow(number, column -> cells[column]);
                 }));

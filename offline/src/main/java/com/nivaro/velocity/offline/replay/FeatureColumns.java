@@ -1,5 +1,6 @@
 package com.nivaro.velocity.offline.replay;
 
+import com.nivaro.velocity.ingest.EventFormat;
 import com.nivaro.velocity.offline.export.ExportColumns;
 import com.nivaro.velocity.offline.table.Column;
 import com.nivaro.velocity.offline.table.FieldColumns;
@@ -8,6 +9,7 @@ import com.nivaro.velocity.processor.definition.AggregateDefinition;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.FieldValues;
+import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.AggregateValues;
@@ -53,7 +55,14 @@ public final class FeatureColumns {
         this.hashPrefix = hashPrefix.getBytes(StandardCharsets.UTF_8);
         idColumn = Column.addColumn(columns, "id", Column.Type.STRING, true);
         timeColumn = Column.addColumn(columns, "time", Column.Type.TIMESTAMP, true);
-        fields = new FieldColumns(columns, stream.toDescriptor().fields(), field -> !field.mutable(), "", hashPrefix);
+        SchemaDescriptor.Stream descriptor = stream.toDescriptor();
+        fields = new FieldColumns(
+                columns,
+                descriptor.fields(),
+                field -> !field.mutable(),
+                field -> EventFormat.isKeyField(descriptor, field),
+                "",
+                hashPrefix);
         logTimeColumn = Column.addColumn(columns, ExportColumns.LOG_TIME, Column.Type.TIMESTAMP, true);
         outcomeColumn = addOutcomeColumns("");
         recordedOutcomeColumn = addOutcomeColumns("_recorded");

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The events of a file that {@code velocity import} reads, by the same rules. */
 public final class ImportableFile extends RowSource {
@@ -53,7 +54,7 @@ public final class ImportableFile extends RowSource {
         var listener = new FileImporter.Listener() {
             @Override
             public void reportRejection(long lineNumber, VelocityException cause) {
-                consumer.accept(new LazyRow(lineNumber, () -> {
+                consumer.accept(new LazyRow(lineNumber, 0, () -> {
                     throw cause;
                 }));
             }
@@ -71,12 +72,20 @@ public final class ImportableFile extends RowSource {
         new FileImporter(noCluster, schema::getDescriptor, format, options, listener)
                 .visitRows(
                         input,
-                        (values, lineNumber) -> consumer.accept(new LazyRow(lineNumber, () -> {
+                        (values, lineNumber) -> consumer.accept(new LazyRow(lineNumber, sumLengths(values), () -> {
                             var row = new InputRow(lineNumber, columnsById.length);
                             row.eventId = (String) values[EventFormat.ID_COLUMN];
                             row.time = values[EventFormat.TIME_COLUMN] instanceof Long time ? time : InputRow.NO_TIME;
                             Arrays.setAll(row.fields, id -> columnsById[id] < 0 ? null : values[columnsById[id]]);
                             return row;
                         })));
+    }
+
+    private static int sumLengths(@Nullable Object[] values) {
+        int length = 0;
+        for (Object value : values) {
+            length += value instanceof String text ? text.length() : 0;
+        }
+        return length;
     }
 }

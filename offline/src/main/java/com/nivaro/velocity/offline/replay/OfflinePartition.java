@@ -28,6 +28,7 @@ final class OfflinePartition implements AutoCloseable {
     OfflinePartition(Schema schema, int partition, int partitionCount) {
         state = new PartitionState(
                 schema, partition, partitionCount, ThreadLocalRandom.current().nextLong(), null);
+        state.makeTransient();
     }
 
     PartitionState getState() {

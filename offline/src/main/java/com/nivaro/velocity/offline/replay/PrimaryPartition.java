@@ -74,6 +74,7 @@ final class PrimaryPartition implements AutoCloseable {
 
     @Override
     public void close() {
+        records.close();
         partition.close();
     }
 

@@ -27,7 +27,13 @@ import org.apache.commons.io.function.Uncheck;
  */
 public final class Replay implements AutoCloseable {
     private static final int BATCH_SIZE = 16_384;
-    private static final int MAX_PARTITION_COUNT = Long.SIZE;
+    private static final int MAX_BATCH_BYTES = 12 << 20;
+
+    /** Bounds the heap. A batch of a scorer's rows takes about 40 MB. */
+    private static final int MAX_PENDING_BATCH_COUNT = 16;
+
+    /** A set of partitions must fit a long. */
+    private static final int MAX_PARTITION_COUNT = 32;
 
     /** Beyond about 200 million events, the search for duplicates reads the disk more often. */
     private static final long FILTER_BYTES = 256L << 20;
@@ -65,6 +71,7 @@ public final class Replay implements AutoCloseable {
     private final ArrayDeque<CompletableFuture<Result>> results = new ArrayDeque<>();
     private CompletableFuture<?> lastTimedBatch = CompletableFuture.completedFuture(true);
     private List<RowSource.LazyRow> openBatch = new ArrayList<>();
+    private long openBytes;
 
     /** Used by one task after the other. */
     private long logTime;
@@ -92,9 +99,10 @@ public final class Replay implements AutoCloseable {
     public ReplayCounts replayRows() throws IOException {
         source.readRows(row -> {
             openBatch.add(row);
-            if (openBatch.size() == BATCH_SIZE) {
+            openBytes += row.byteCount();
+            if (openBatch.size() == BATCH_SIZE || openBytes >= MAX_BATCH_BYTES) {
                 submitBatch();
-                Uncheck.run(() -> writeResults(2 * threadCount));
+                Uncheck.run(() -> writeResults(Math.min(MAX_PENDING_BATCH_COUNT, threadCount + 3)));
             }
         });
         submitBatch();
@@ -115,6 +123,7 @@ public final class Replay implements AutoCloseable {
     private void submitBatch() {
         List<RowSource.LazyRow> input = openBatch;
         openBatch = new ArrayList<>(BATCH_SIZE);
+        openBytes = 0;
         CompletableFuture<List<ReplayRow>> rows = CompletableFuture.supplyAsync(
                         () -> input.stream().map(encoder::encodeRow).toList(), pool)
                 .thenCombine(lastTimedBatch, (encoded, _) -> assignLogTimes(encoded));

@@ -3,6 +3,7 @@ package com.nivaro.velocity.offline.replay;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.record.RecordCursor;
+import com.nivaro.velocity.processor.record.RecordGeneration;
 import com.nivaro.velocity.processor.request.PreparedWrite;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
@@ -11,10 +12,13 @@ import com.nivaro.velocity.storage.checkpoint.PartitionStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,14 +26,14 @@ import org.jspecify.annotations.Nullable;
  * The records of one partition of a replay. Events and outcomes move to a store on disk, as on a node, so that memory does not
  * grow with the input. Key state stays in memory, because nearly every row reads it. One thread at a time may call it.
  */
-final class ReplayRecords {
+final class ReplayRecords implements AutoCloseable {
     /** The partitions share this size for the records that are not stored yet. */
     private static final long TOTAL_RECENT_BYTES = 512L << 20;
 
     private final PartitionState state;
     private final CheckpointStorage storage;
     private final int partition;
-    private final Map<ByteBuffer, byte[]> keyStates = new HashMap<>();
+    private RecordGeneration keyStates = createGeneration();
 
     /** The stored records that the current rows need. */
     private final Map<ByteBuffer, byte[]> loadedRecords = new HashMap<>();
@@ -84,9 +88,9 @@ final class ReplayRecords {
         for (int index = 0; index < keys.length; index++) {
             byte[] key = keys[index];
             values[index] = state.findRecentRecord(key);
-            Map<ByteBuffer, byte[]> older = RecordKeys.isStateKey(key, 0) ? keyStates : loadedRecords;
-            if (values[index] == null && !older.isEmpty()) {
-                values[index] = older.get(ByteBuffer.wrap(key));
+            if (values[index] == null && store != null) {
+                values[index] =
+                        RecordKeys.isStateKey(key, 0) ? keyStates.get(key) : loadedRecords.get(ByteBuffer.wrap(key));
             }
         }
         return values;
@@ -98,9 +102,12 @@ final class ReplayRecords {
             return;
         }
         CheckpointCut cut = state.beginCheckpoint();
-        for (RecordCursor cursor = cut.records().openCursor(); cursor.moveToNext(); ) {
-            if (RecordKeys.isStateKey(cursor.getArray(), cursor.getKeyOffset())) {
-                keyStates.put(ByteBuffer.wrap(cursor.copyKey()), cursor.copyValue());
+        copyKeyStates(cut.records(), keyStates);
+        // A generation keeps its replaced values.
+        if (keyStates.getPutCount() > 2 * keyStates.getRecordCount()) {
+            try (RecordGeneration former = keyStates) {
+                keyStates = createGeneration();
+                copyKeyStates(former, keyStates);
             }
         }
         store = store == null ? storage.openPartition(partition) : store;
@@ -112,5 +119,27 @@ final class ReplayRecords {
         synchronized (storage) {
             while (storage.tryLoadFilterPlanes()) {}
         }
+    }
+
+    @Override
+    public void close() {
+        keyStates.close();
+    }
+
+    /** Copies the newest value of each. */
+    private static void copyKeyStates(RecordGeneration source, RecordGeneration target) {
+        for (RecordCursor cursor = source.openCursor(); cursor.moveToNext(); ) {
+            if (RecordKeys.isStateKey(cursor.getArray(), cursor.getKeyOffset())) {
+                byte[] key = cursor.copyKey();
+                byte[] value = Objects.requireNonNull(source.get(key));
+                if (!Arrays.equals(target.get(key), value)) {
+                    target.put(key, 0, key.length, value, 0, value.length);
+                }
+            }
+        }
+    }
+
+    private static RecordGeneration createGeneration() {
+        return new RecordGeneration(ThreadLocalRandom.current().nextLong());
     }
 }

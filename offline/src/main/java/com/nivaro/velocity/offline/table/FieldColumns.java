@@ -14,11 +14,12 @@ public final class FieldColumns {
     private final int[] columnsById;
     private final byte[][] prefixesById;
 
-    /** Adds a column to {@code columns} for each selected field. {@code hashPrefix} precedes each sensitive value. */
+    /** Adds a column to {@code columns} for each selected field, and expects the values of keys to repeat seldom. {@code hashPrefix} precedes each sensitive value. */
     public FieldColumns(
             List<Column> columns,
             List<SchemaDescriptor.Field> fields,
             Predicate<SchemaDescriptor.Field> isSelected,
+            Predicate<SchemaDescriptor.Field> isKey,
             String namePrefix,
             String hashPrefix) {
         columnsById = new int[fields.size()];
@@ -30,7 +31,7 @@ public final class FieldColumns {
                             columns,
                             namePrefix + field.name(),
                             Column.Type.fromFieldType(field.type()),
-                            field.sensitive())
+                            field.sensitive() || isKey.test(field))
                     : NO_COLUMN;
             prefixesById[id] = (field.sensitive() ? hashPrefix : "").getBytes(StandardCharsets.UTF_8);
         }

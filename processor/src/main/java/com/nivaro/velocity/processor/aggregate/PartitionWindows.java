@@ -77,6 +77,7 @@ public final class PartitionWindows implements AutoCloseable {
 
     private long fillCheckTime;
     private boolean hasFullTable;
+    private boolean isTransient;
 
     /** {@code hasRecordFormats} returns whether the partition has applied a command of feature level 3. */
     public PartitionWindows(
@@ -439,7 +440,7 @@ public final class PartitionWindows implements AutoCloseable {
     public void setLogTime(long time) {
         snapshots.requireRestored();
         rules.limitStartTimes(time);
-        if (Math.abs(time - fillCheckTime) >= FILL_CHECK_INTERVAL_MILLIS) {
+        if (!isTransient && Math.abs(time - fillCheckTime) >= FILL_CHECK_INTERVAL_MILLIS) {
             fillCheckTime = time;
             hasFullTable = Arrays.stream(currentWindows)
                     .anyMatch(key -> key.getColumns().getStore().getFillRatio() >= MAX_FILL_RATIO);
@@ -447,6 +448,11 @@ public final class PartitionWindows implements AutoCloseable {
         for (KeyWindows keyWindows : currentWindows) {
             keyWindows.getColumns().getStore().setLogTime(time);
         }
+    }
+
+    /** See {@code PartitionState#makeTransient}. */
+    public void makeTransient() {
+        isTransient = true;
     }
 
     /** See {@link WindowStore#setReadTime}. */
@@ -465,7 +471,7 @@ public final class PartitionWindows implements AutoCloseable {
     }
 
     public boolean sweep(long logTime) {
-        boolean isBehind = snapshots.writeSlice(logTime);
+        boolean isBehind = !isTransient && snapshots.writeSlice(logTime);
         isBehind |= recentValues.sweep(logTime);
         for (KeyWindows keyWindows : currentWindows) {
             isBehind |= keyWindows.getColumns().getStore().sweep(logTime);
