@@ -1,0 +1,41 @@
+# Export and replay
+
+A fraud team needs the features that the scorer would have seen, for training and for testing a rule. A second implementation of the windows would disagree with the first on late events, corrections and bucket edges.
+
+## Export
+
+The log is trimmed, so an export reads the stored records of each partition in log order, and merges the partitions by log time. `HistorySource` has two implementations over the same query: `READ_HISTORY` for a cluster, and the stores of a backup.
+
+A backup is restored to a temporary directory first. That reuses its decryption, its verification and the replay of its archived log, and costs a copy of the files and the windows' memory. Reading the backup's files in place would avoid both.
+
+| Parquet writer | Result |
+|---|---|
+| `parquet-hadoop` | It needs Hadoop's classes, encodes on one thread, and cannot continue a file |
+| **`parquet-column`, with our own page headers and footer** | Row groups are encoded concurrently. The progress file keeps their metadata, so an export resumes after its last complete group |
+
+Key columns have no Parquet dictionary, which they would fill and then abandon. Hardwood reads the files in replay and in the tests. PyArrow 25, with page checksums verified, and DuckDB 1.5 read them too.
+
+## Replay
+
+Replay applies one log entry per row to the nodes' `PartitionState`, at the row's log time. Records go to a temporary history store, so duplicates and decisions on old events behave as they do online, and memory holds only the windows and the key state.
+
+Online, a secondary key lags by a time that nothing records. Replay could not reproduce that, and a model should not learn it. Secondary keys therefore have states of their own, which receive the deltas in row order and are read before each row's delta.
+
+`ExportReplayTest` records the online answers of a cluster with late events, corrections, decisions on keys and a killed node, and compares each replayed feature. `-Dreplay.eventCount` sets its size.
+
+## Where the time goes
+
+These are CPU microseconds per event of `examples/scorer.yaml`, from Parquet to Parquet, for 5 million events and 500,000 cards. The machine was overloaded, and the replay had 4 of its CPUs.
+
+| Part | µs |
+|---|---:|
+| The primary partitions: apply, the rule and the features | 22 |
+| Secondary keys | 8 to 10 |
+| Encoding the output | 8 |
+| The JIT compiler | 5.6 |
+| Garbage collection | 2 to 3 |
+| Encoding the requests | 1.8 |
+| Total | 52 |
+
+The first profile also had 2.8 µs for snapshots of the windows and 2.9 µs for tracking their backfills, which `makeTransient` turns off. The compiler inlined the apply path into each of its callers, so `bin/velocity` excludes its largest methods from inlining.
+300,000 events/s on 8 cores need 26 µs, which the primary partitions almost use up.
