@@ -31,6 +31,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -42,6 +44,9 @@ import tools.jackson.core.json.JsonFactory;
 public final class ExportFile extends RowSource {
     private static final int PARQUET_BATCH_SIZE = 8192;
     private static final JsonFactory JSON = new JsonFactory();
+
+    /** The library reports its CPU features at the level INFO. A logger keeps its level only while it is referenced. */
+    private static final Logger PARQUET_LOGGER = Logger.getLogger("dev.hardwood");
 
     private final Path file;
     private final InputStream input;
@@ -88,6 +93,7 @@ public final class ExportFile extends RowSource {
     }
 
     private void readParquet(Consumer<LazyRow> consumer) throws IOException {
+        PARQUET_LOGGER.setLevel(Level.WARNING);
         try (ParquetFileReader reader = ParquetFileReader.open(InputFile.of(file))) {
             List<String> names = reader.getFileSchema().getColumns().stream()
                     .filter(column -> column.maxRepetitionLevel() == 0)
