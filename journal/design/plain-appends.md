@@ -28,6 +28,9 @@ Each figure is one paired run of the shards' time on three nodes, in ns. Rows ar
 | A filter of the keys that expire within 16 ms spares most reads the scan. Overflow buckets and the page table are loaded with their batch | 7,680 | 7,253 |
 | A [tick](tick.md) of 1.5 ms instead of 0.75 | 9,029 | 8,063 |
 
+Three paired runs compared `9a70519e` with the code after these changes, at the short tick: 11,920 to 10,127 ns, 9,541 to 7,888, and 11,195 to 9,388. That is **15 to 17% of the shards' time without sockets**.
+The later code also had other changes of those hours. Checkpoints changed by +3 to −11%.
+
 By the profiles, the windows went from 3,527 to 3,046 ns in the first row, and the latches from about 290 to 130.
 
 `PlainAppends` is a second path beside `EventApplier`, for streams whose aggregates are all unfiltered counts and sums over exact windows. It handles only the usual form of a command, and `PlainAppendsTest` compares its bytes with those of the general path.
@@ -37,10 +40,10 @@ By the profiles, the windows went from 3,527 to 3,046 ns in the first row, and t
 | Attempt | Result |
 |---|---|
 | The scan without a filter | We had estimated 350 ns per read. It took 1,200, most of what the second edge had cost |
-| Huge pages for the heap, with `MADV_COLLAPSE` | 0 to 6% in unpaired runs, and 5 s more at start for 1.5 GiB |
+| Huge pages for the heap, with `MADV_COLLAPSE` | 0 to 6% in unpaired runs, so we dropped it. A paired run then showed 4 to 6%, and a node now does it during its warm-up |
 | No loop optimizations | 24% in an unpaired run, and nothing in a paired one |
 | Compact object headers; more inlining; no `dontinline`; Shenandoah | No gain beyond the noise of unpaired runs |
-| The parallel collector | 6 to 15% in unpaired runs, but its pauses break the limit |
+| The parallel collector | 14% in a paired run, but its pauses break the limit |
 | Idle CPUs that pause or halt instead of yielding, in case they slow their sibling threads | 8.8 to 9.1 µs on the shards in all three modes, switched every 8 s in one run of a cluster |
 | One set of scratch buffers for all partitions of a thread | 8,021 to 7,916 ns in a paired run, which is within its noise |
 
@@ -71,3 +74,6 @@ The left rows are rounded sums by class. Even with no history store, the shards 
 | The lookup of a refund resumes instead of restarting | 0.1 µs | Its time is in waking threads and in the reads, not in the repeated steps |
 
 All six together would leave about 10 µs.
+
+Eight files of `workloads/` ran on the result at 60,000/s, and none had a violation. Other work left their four CPUs so short that five did not reach that rate, so their costs do not compare.
+With `short-timeouts`, almost no request was answered in time.
