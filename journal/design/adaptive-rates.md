@@ -61,3 +61,8 @@ Now an isolated delay costs a rate at or below its initial value a seventh, the 
 The last row is the price: where the work itself causes isolated delays below the initial rate, one comes every 2.5 s. Without the rule for isolated delays and the higher initial rate, the second row reached 183 MiB/s.
 
 **These are models.** The one run on a 32-CPU machine had about 17% steal and no usable latency. It did show the former rates swing between 64 and 1,024 MiB/s from one second to the next.
+
+Four alternating rebuilds of 2 GB at 3,000/s, with everything on 4 CPUs of a machine with a load of 80 to 180, copied 69 and 75 MiB/s after the change, and 55 twice before it. Up to half of the requests were late before
+each copy, so they show neither the rate nor the latency of a real node. The receiver used 2.4 CPU s per GiB and the senders 1.8, with a flat profile: a third of the receiver's time verifies the files, and a fifth copies bytes.
+
+What stands in the way of 300 MiB/s on 7 CPUs is probably the restore. In `benchmarks/recovery` after `fill:90`, all 72 million events are in the window, and [replaying them](start.md#running-totals) takes about 60 CPU s on the two CPUs that also run the copy.
