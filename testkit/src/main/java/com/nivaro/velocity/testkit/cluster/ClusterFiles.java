@@ -122,8 +122,10 @@ record ClusterFiles(Path directory) {
                     .put("schema", "../" + SCHEMA_FILE_NAME)
                     .put("partition_count", state.plan().partitionCount())
                     .put("shard_count", state.plan().shardCount())
-                    .put("pin_threads", state.plan().pinsThreads())
                     .put("http_address", URI.create(node.httpUrl()).getAuthority());
+            if (!config.has("pin_threads")) {
+                config.put("pin_threads", state.plan().pinsThreads());
+            }
             if (!config.has("memory_budget")) {
                 // A node's own default is most of the machine, which these nodes share.
                 long totalBytes = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)

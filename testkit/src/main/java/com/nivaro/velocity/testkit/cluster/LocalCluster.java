@@ -307,6 +307,10 @@ public final class LocalCluster {
                         "the options differ from those of the running cluster; run `velocity cluster stop` first");
             }
             stopProcesses(previous);
+            if (!plan.equals(previous.plan())) {
+                // The new numbers of CPUs and shards decide it again.
+                previous.nodes().forEach(node -> files.editNodeConfig(node, config -> config.remove("pin_threads")));
+            }
         }
         ClusterState state = previous == null
                 ? ClusterState.createState(files.directory(), plan, null)
