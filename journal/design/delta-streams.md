@@ -88,3 +88,9 @@ replication log's tail, whose limit of 8 MiB is per replica: in the benchmark wi
 
 The first run with full disks had no more free space when the backlog had drained. A checkpoint was requested only if the node was below its reserve at that instant, and
 it was within 1 MiB of it. A backlog now gets a checkpoint whenever it has halved. The latency of requests during a drain was not measured.
+
+## Rare bounded-stale reads
+
+On 36 machines, bounded-stale reads of merchants lagged 66 ms at the median and 235 ms at p99.9. A shard had too few of them to profit from the round that each one requests, so they got the background round of every 100 ms: 50 ms on average,
+plus the round's own time. A silent source was also noticed only by the next round. For 10 s after such a read, a shard now starts a round every 20 ms. In the simulator, reads 437 ms apart are at most 35 ms stale.
+The run on 36 machines has not been repeated; its tail also had the stalls of the slowest of 48 sources.

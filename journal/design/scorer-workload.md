@@ -29,3 +29,15 @@ The history went in at 19,000 events/s on four shared CPUs with cold nodes. At t
 (1.57 million/s), and storing them another 130 s, before the copies ran in parallel. The history through the client remains for the comparison with 0.3.0, whose window files differ.
 
 The first such run failed after the preload: the zone lab ends when it is idle. The benchmark now restarts the lab with the nodes.
+
+The preload's partitions shared one pool with the encoders of the next round, and each scanned all events of a round for its own. With a separate pool and events grouped by partition, 300,000 cards took 31 s
+instead of 42 and 45 s on 32 CPUs. The window store became faster between those runs too. The barrier after each round remains, so 2 million cards should take about 200 s.
+
+## `fraud-rules.yaml`
+
+One run at 250,000/s from empty state, 30 s on three nodes of 7 CPUs, had a p99.9 of 13.4 ms, against the 13.9 ms of 0.3.0 in an earlier run. So the worse tails of runs on shared CPUs were no regression.
+It cost 37.2 µs, 28.9 of them on the shards, and wrote 314 bytes per event. The targets are 32 µs, 260 bytes and 12 GiB.
+
+A full window at a tenth of the rate, cards, merchants and devices, multiplied by ten, gives about 14 GiB per node: windows 7.7, the heap 3, dictionaries 1.3, and recent records, filters and reserves.
+The card's 5-minute table is a third of the windows. Moving it into the card's record, as streams with local keys do, saved a tenth of the native memory, and left apply at 3.0 µs per event and replica.
+That alone does not reach 12 GiB, and it needs a mark in the stored schema, so it was not kept.

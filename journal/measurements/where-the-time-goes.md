@@ -60,10 +60,10 @@ The same machine type, one run of each, and the shares of one node over 8 s. Att
 |---|---|---|---|---|---|
 | 250,000/s, 45 s | 5.1; 7.1; 13.4 ms, at 25.2 µs | 2.6 ms and about 6 µs, as above | Computing 21%, sockets 9%, waiting for the tick 52%, for a socket 18% | 45% on the disk | The three worst seconds had fsyncs of 4 to 6 ms in the probe, which explains only a part of their 21 to 26 ms |
 | 1,000,000/s on tmpfs, window of 90 s, 40 s | 5.6; 8.7; 15.5 ms, at 14.1 µs. The generator was late | 2 ms and about 6 µs | Computing 62%, sockets 11%, waiting 27% | 3% on the disk | Not traced. The first expiry no longer failed a request |
-| The scorer at 100,000/s, 500,000 cards, 20 s | 12; 59; 90 ms, at 125 µs. It saturates at 226,000/s and 75 µs | 2.6 ms, and about 41 µs by the design's roofline | Computing 40%, sockets 7%, waiting 53%. Within these, 21% in the run queue | 54% on the disk | Not traced. Six shards, the compiler and the other threads share 7 CPUs |
+| The scorer at 100,000/s, 500,000 cards, 20 s | 12; 59; 90 ms, at 125 µs. It saturates at 226,000/s and 75 µs | 2.6 ms, and about 41 µs by the design's roofline | Computing 40%, sockets 7%, waiting 53%. Within these, 21% in the run queue | 54% on the disk | [Two unpinned shards often shared one CPU](../design/feature-sets.md#the-tail) |
 
 What stands in the way:
 
-- **The scorer computes.** At saturation the shards take 63 of its 75 µs, since all three replicas evaluate the features that a retry needs. The `periodic` threads took another 5.7 µs, for a reason that is not known.
+- **The scorer computes.** At saturation the shards take 63 of its 75 µs, since all three replicas evaluate the features that a retry needs. The `periodic` threads took another 5.7 µs, for the page faults of growing memory.
 - **At 1,000,000/s the shards cost 9.6 µs, exactly as before**, so the changes to rows have not shown at that rate. With the disk taken away the limit holds; on the shared disk it does not.
 - **At 250,000/s the machines still wait.** The typical request takes twice the limit.
