@@ -61,6 +61,10 @@ public record Column(
             @Nullable EventValue value) {
         static final int COMPUTED_ID = Integer.MAX_VALUE;
 
+        boolean isTime() {
+            return value != null && value.isTime();
+        }
+
         static @Nullable Field describeOperand(AggregateDefinition aggregate) {
             EventValue value = aggregate.value();
             if (value != null) {
@@ -137,7 +141,7 @@ public record Column(
     }
 
     boolean readsTime() {
-        return field != null && field.value != null && field.value.isTime();
+        return field != null && field.isTime();
     }
 
     public boolean isText() {

@@ -50,6 +50,9 @@ public final class KeyWindows implements AutoCloseable {
     /** A {@link #KIND_EVENT} as its destination logs it: the time is {@code signed} and relative to a base time. */
     static final int KIND_RELATIVE_EVENT = 6;
 
+    /** Only in a checkpoint, with layout 0 and no key: see {@link MergedInputs}. */
+    static final int KIND_MERGED_EVENT = 7;
+
     private static final BitSet NO_COLUMNS = new BitSet();
 
     /** The highest time that a window store accepts. */
@@ -101,6 +104,14 @@ public final class KeyWindows implements AutoCloseable {
 
     int getLayoutId() {
         return layoutId;
+    }
+
+    int[] getKeyFieldIds() {
+        return keyFieldIds;
+    }
+
+    Operands getOperands() {
+        return operands;
     }
 
     public KeyDefinition getDefinition() {

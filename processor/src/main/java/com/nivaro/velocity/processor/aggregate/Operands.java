@@ -120,6 +120,41 @@ final class Operands {
         }
     }
 
+    /** Like {@link #write}, for a key of one of the {@link MergedInputs}. */
+    void writeMerged(MergedInputs input, ByteWriter writer) {
+        if (!conditions.isEmpty()) {
+            writer.writeVarLong(loaded.failedConditionBits ^ conditions.getAllBits());
+        }
+        for (int index = 0; index < numberFields.length; index++) {
+            if (!numberFields[index].isTime() && input.claimField(numberFields[index].id())) {
+                writer.writeSignedVarLong(loaded.values[FIRST_NUMBER_INDEX + index]);
+            }
+        }
+        for (int index = 0; index < textFields.length; index++) {
+            if (input.claimField(textFields[index].id())) {
+                long range = loaded.values[FIRST_NUMBER_INDEX + numberFields.length + index];
+                writer.writeBytes(loaded.texts, EventOperands.getOffset(range), EventOperands.getLength(range));
+            }
+        }
+    }
+
+    /** Turns the output of {@link #writeMerged} for an event at {@code time} into that of {@link #write}. */
+    void expandMerged(MergedInputs input, long time, ByteWriter expanded) {
+        if (!conditions.isEmpty()) {
+            input.copyField(Column.Field.COMPUTED_ID, /* isText= */ false, expanded);
+        }
+        for (Column.Field field : numberFields) {
+            if (field.isTime()) {
+                expanded.writeSignedVarLong(time);
+            } else {
+                input.copyField(field.id(), /* isText= */ false, expanded);
+            }
+        }
+        for (Column.Field field : textFields) {
+            input.copyField(field.id(), /* isText= */ true, expanded);
+        }
+    }
+
     EventOperands getLoaded() {
         return loaded;
     }

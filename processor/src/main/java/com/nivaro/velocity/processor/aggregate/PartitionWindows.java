@@ -315,6 +315,22 @@ public final class PartitionWindows implements AutoCloseable {
         return windows[getWindowsIndex(streamId, keyIndex)];
     }
 
+    /** The arguments may be damaged. */
+    KeyWindows getLayout(int streamId, int layoutId) {
+        return windows[
+                findWindowsIndex(
+                        streamId,
+                        Math.min(layoutId, Integer.MAX_VALUE >>> KeyWindows.INPUT_KIND_BITS)
+                                << KeyWindows.INPUT_KIND_BITS)];
+    }
+
+    /** Consumes the inputs of a chunk, and returns them without {@link MergedInputs}. */
+    public ByteReader expandInputs(ByteReader inputs) {
+        return Arrays.stream(windows).anyMatch(key -> key.getDefinition().isLocal())
+                ? new MergedInputs().expandInputs(inputs, this)
+                : inputs;
+    }
+
     public int getWindowsIndex(int streamId, int keyIndex) {
         return firstIndexByStream[streamId] + keyIndex;
     }

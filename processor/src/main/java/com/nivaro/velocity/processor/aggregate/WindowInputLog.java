@@ -65,6 +65,11 @@ public final class WindowInputLog implements AutoCloseable {
         return beginBatch(ownChunks, inputExpiryTime, logTime);
     }
 
+    /** Records the expiry time of a further key of the input that follows the last {@link #beginInputs}. */
+    public void extendExpiry(long inputExpiryTime) {
+        ownChunks.extendBatchExpiry(inputExpiryTime);
+    }
+
     /** Like {@link #beginInputs}, for inputs of secondary keys, whose times may be relative to {@code baseTime}. */
     public ByteWriter beginRelativeInputs(long baseTime, long inputExpiryTime, long logTime) {
         ByteWriter batch = beginBatch(selectChunks(true), inputExpiryTime, logTime);
@@ -118,7 +123,7 @@ public final class WindowInputLog implements AutoCloseable {
         return inputBytes;
     }
 
-    /** Counts an input of the restored checkpoint, or a chunk of records. */
+    /** Counts an input of the restored checkpoint, a chunk of records, or what one of the {@link MergedInputs} omits. */
     public void addReplayedBytes(long byteCount) {
         totalBytes += byteCount;
     }

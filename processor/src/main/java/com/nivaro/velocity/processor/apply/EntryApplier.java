@@ -76,7 +76,8 @@ public final class EntryApplier {
     }
 
     /** Adds the inputs of a checkpoint, which are already part of the digest and of a stored chunk. */
-    public void replayInputs(ByteReader inputs) {
+    public void replayInputs(ByteReader storedInputs) {
+        ByteReader inputs = windows.expandInputs(storedInputs);
         long baseTime = 0;
         while (inputs.hasRemaining()) {
             while (stepCount < GROUP_SIZE && inputs.hasRemaining()) {

@@ -4,6 +4,7 @@ import com.nivaro.velocity.processor.aggregate.AggregatedEvent;
 import com.nivaro.velocity.processor.aggregate.Coverage;
 import com.nivaro.velocity.processor.aggregate.EventStatistics;
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
+import com.nivaro.velocity.processor.aggregate.MergedInputs;
 import com.nivaro.velocity.processor.aggregate.OwnKeys;
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.aggregate.ReplayRanges;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class EventAggregator {
     private static final int MAX_QUEUED_INPUT_COUNT = 32;
 
+    /** The header and the time of an input. */
+    private static final int OMITTED_BYTES_PER_KEY = 9;
+
     private final ApplyProgress progress;
     private final PartitionWindows windows;
     private final WindowInputLog inputLog;
@@ -49,6 +53,11 @@ final class EventAggregator {
     private final AggregatedEvent event;
     private final AggregatedEvent previousEvent;
     private final OwnKeys ownKeys;
+    private final MergedInputs mergedInputs = new MergedInputs();
+
+    /** Has the merged input of the event that is being added, once a key has taken that. */
+    private @Nullable ByteWriter mergedWriter;
+
     private final WindowOperation storedKey = new WindowOperation();
     private final List<WindowOperation> queuedKeys = new ArrayList<>();
     private final ByteReader reader = new ByteReader();
@@ -119,6 +128,10 @@ final class EventAggregator {
             } else if (key.getDefinition().isSecondary() && key.hasKey(event) && key.loadEvent(event)) {
                 addDelta(key, KeyWindows.KIND_EVENT);
             }
+        }
+        if (mergedWriter != null) {
+            mergedInputs.endInput(mergedWriter);
+            mergedWriter = null;
         }
     }
 
@@ -203,7 +216,20 @@ final class EventAggregator {
     }
 
     private void recordInput(KeyWindows key, WindowKey value, long time, long logTime) {
-        key.writeEventInput(value, time, inputLog.beginInputs(key.getExpiryTime(time, logTime), logTime));
+        long expiryTime = key.getExpiryTime(time, logTime);
+        if (!ownKeys.hasLocalKeyNames()) {
+            key.writeEventInput(value, time, inputLog.beginInputs(expiryTime, logTime));
+            return;
+        }
+        if (mergedWriter == null) {
+            mergedWriter = inputLog.beginInputs(expiryTime, logTime);
+            mergedInputs.beginInput(key.getDefinition().streamId(), time, mergedWriter);
+        } else {
+            inputLog.extendExpiry(expiryTime);
+            // A start replays each key at the cost of a separate input, so the snapshot keeps that pace.
+            inputLog.addReplayedBytes(value.getLength() + OMITTED_BYTES_PER_KEY);
+        }
+        mergedInputs.addKey(key, event, mergedWriter);
     }
 
     /** Applies or queues an input with the loaded event and operands. */

@@ -11,6 +11,7 @@ import com.nivaro.velocity.processor.window.tree.SortedEntries;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link DistinctTable} for a small cap, in which an event costs one probe instead of six descents of a tree. A key's only
@@ -31,6 +32,9 @@ public final class HashedDistinctTable extends AggregateTable {
     private long[] copiedEntries = {};
     private long[] words = {};
 
+    /** Null until the first addition, because most tables stay empty. */
+    private @Nullable DeferredEntries deferred;
+
     public HashedDistinctTable(TimeWindow window, int cap) {
         super(window, new SortedEntries.Layout(ENTRY_LONGS, 1, false));
         maxEntryCount = cap + 1;
@@ -46,8 +50,13 @@ public final class HashedDistinctTable extends AggregateTable {
 
     @Override
     void mergeEntry(WindowKey key, long cutoff, boolean isSnapshot) {
-        while (entries.getRoot() == NONE || !ValueSet.tryAddEntry(getSet(), entry)) {
-            rebuildSet(key, cutoff);
+        if (deferred == null) {
+            deferred = new DeferredEntries();
+        }
+        if (entries.getRoot() == NONE || !deferred.tryDeferEntry(getStoredSet(), entry)) {
+            while (entries.getRoot() == NONE || !ValueSet.tryAddEntry(getSet(), entry)) {
+                rebuildSet(key, cutoff);
+            }
         }
         RawMemory.putLong(entries.getOnlyEntry(), Math.max(entry[0], getWord(entries.getOnlyEntry(), 0)));
     }
@@ -59,6 +68,7 @@ public final class HashedDistinctTable extends AggregateTable {
 
     @Override
     void releaseEntry(long address) {
+        addDeferredEntries();
         blocks.freeBlock(getWord(address, 1), (int) getWord(address, 2));
     }
 
@@ -90,7 +100,19 @@ public final class HashedDistinctTable extends AggregateTable {
         return true;
     }
 
+    private void addDeferredEntries() {
+        if (deferred != null) {
+            deferred.addEntries();
+        }
+    }
+
     private long getSet() {
+        addDeferredEntries();
+        return getStoredSet();
+    }
+
+    /** The set may lack deferred entries. */
+    private long getStoredSet() {
         return SlabAllocator.getAddress(getWord(entries.getOnlyEntry(), 1));
     }
 

@@ -8,6 +8,7 @@ import static com.nivaro.velocity.processor.memory.RawMemory.putInt;
 import static com.nivaro.velocity.processor.memory.RawMemory.putLong;
 
 import com.nivaro.velocity.processor.memory.RawMemory;
+import com.nivaro.velocity.processor.window.tree.Prefetcher;
 import com.nivaro.velocity.processor.window.tree.SlabAllocator;
 
 /**
@@ -36,6 +37,8 @@ final class ValueSet {
 
     /** A late entry whose time is not among this many of the last buckets takes another bucket. */
     private static final int SEARCHED_BUCKET_COUNT = 4;
+
+    private static final int PREFETCHED_SLOT_COUNT = 4;
 
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
@@ -82,17 +85,28 @@ final class ValueSet {
         if (getChar(slot) != 0 && getTime(block, getChar(slot) - 1) >= time) {
             return true;
         }
-        int usedBucketCount = getChar(block + USED_BUCKETS_OFFSET);
-        if (usedBucketCount == getChar(block + BUCKET_COUNT_OFFSET)
-                || 100 * getChar(block + USED_SLOTS_OFFSET) >= MAX_USED_SLOT_PERCENT * getChar(block)) {
+        if (!hasRoomAfter(block, 0)) {
             return false;
         }
+        int usedBucketCount = getChar(block + USED_BUCKETS_OFFSET);
         int bucket = usedBucketCount - 1;
         while (bucket >= 0 && getTime(block, bucket) != time) {
             bucket = bucket > usedBucketCount - SEARCHED_BUCKET_COUNT ? bucket - 1 : -1;
         }
         assignSlot(block, slot, bucket < 0 ? addBucket(block, time) : bucket, entry[1], entry[2]);
         return true;
+    }
+
+    /** Returns whether {@link #tryAddEntry} succeeds for any entry after {@code entryCount} others. */
+    static boolean hasRoomAfter(long block, int entryCount) {
+        return getChar(block + USED_BUCKETS_OFFSET) + entryCount < getChar(block + BUCKET_COUNT_OFFSET)
+                && 100 * (getChar(block + USED_SLOTS_OFFSET) + entryCount) < MAX_USED_SLOT_PERCENT * getChar(block);
+    }
+
+    /** Queues the first slots that an addition of this value reads. */
+    static void prefetchValue(long block, long firstWord, long secondWord, Prefetcher prefetcher) {
+        long slot = getHomeSlot(block, firstWord, secondWord);
+        prefetcher.queueRange(slot, (int) Math.min(PREFETCHED_SLOT_COUNT * SLOT_BYTES, getSlotsEnd(block) - slot));
     }
 
     static int countEntriesAfter(long block, long cutoff) {
@@ -112,7 +126,7 @@ final class ValueSet {
     /** Writes the entries after {@code cutoff}, in no order, and returns their count. */
     static int copyEntries(long block, long cutoff, long[] entries) {
         int index = 0;
-        long end = getSlots(block) + (long) getChar(block) * SLOT_BYTES;
+        long end = getSlotsEnd(block);
         for (long slot = getSlots(block); slot < end; slot += SLOT_BYTES) {
             if (getChar(slot) != 0 && getTime(block, getChar(slot) - 1) > cutoff) {
                 entries[index++] = getTime(block, getChar(slot) - 1);
@@ -139,14 +153,22 @@ final class ValueSet {
         return getBucket(block, getChar(block + BUCKET_COUNT_OFFSET));
     }
 
-    /** Returns the slot that has the value, or the free one that would take it. */
-    private static long findSlot(long block, long firstWord, long secondWord) {
+    private static long getSlotsEnd(long block) {
+        return getSlots(block) + (long) getChar(block) * SLOT_BYTES;
+    }
+
+    private static long getHomeSlot(long block, long firstWord, long secondWord) {
         long hash = (firstWord + getInt(block + SEED_OFFSET)) * MULTIPLIER;
         hash = (hash ^ hash >>> Integer.SIZE ^ secondWord) * MULTIPLIER;
         hash = (hash ^ hash >>> Integer.SIZE) * MULTIPLIER;
+        return getSlots(block) + (((hash >>> Integer.SIZE) * getChar(block)) >>> Integer.SIZE) * SLOT_BYTES;
+    }
+
+    /** Returns the slot that has the value, or the free one that would take it. */
+    private static long findSlot(long block, long firstWord, long secondWord) {
         long slots = getSlots(block);
-        long end = slots + (long) getChar(block) * SLOT_BYTES;
-        long slot = slots + (((hash >>> Integer.SIZE) * getChar(block)) >>> Integer.SIZE) * SLOT_BYTES;
+        long end = getSlotsEnd(block);
+        long slot = getHomeSlot(block, firstWord, secondWord);
         while (getChar(slot) != 0
                 && (getLong(slot + Character.BYTES) != firstWord
                         || getLong(slot + Character.BYTES + Long.BYTES) != secondWord)) {
