@@ -14,6 +14,17 @@ on the failed owner's partitions, and 55 in its zone on the others. [The earlier
 | A tick of 0.1 ms for 10 ms around a change of owner | About eight waits of half a tick | |
 | The client sends new requests past a replica that has 16 unanswered and is silent for 6 ms | The wait of that zone's requests for the suspicion | They were never sent, so nothing is duplicated |
 
+The simulator has no tick, and models the client, so it shows the first two. Each cell is the median and the worst of 100 seeds, in ms, with 1 ms between zones and four writes per millisecond.
+
+| Design | Gap after an exit | Gap after a pause | From the pause to the first answer of a later write |
+|---|---|---|---|
+| Before | 8.2; 17.0 | 30.1; 39.2 | 33.9; 44.3 |
+| The early request alone | 7.2; 14.0 | 29.8; 36.8 | 33.4; 44.2 |
+| The shared index alone | 6.2; 14.2 | 27.2; 35.4 | 32.9; 43.0 |
+| Both | 5.8; 11.3 | 26.8; 34.1 | 32.4; 43.1 |
+
+The last column gains less than the commit that was saved, because the voter's held writes still need a round trip to learn of the winner and reach it. The timeout is now nine tenths of the gap.
+
 Hedging the writes that are already under way would save the remaining 6 ms of that zone's requests. It was rejected on paper: on a healthy cluster, about one call in 200 would then see its own event as a duplicate.
 
 **A wrong guess.** At first the winner committed any shared entries of the preceding epoch. On links of 120 ms, replicas then applied their logs under an owner that was deposed a moment later, which `SlowGroupTest` caught.
