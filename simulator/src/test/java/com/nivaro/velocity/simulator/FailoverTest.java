@@ -52,6 +52,21 @@ class FailoverTest {
     }
 
     @Test
+    void replacesAnOwnerWhoseLinksAreSlowerByLessThanTheTimeout() {
+        try (Scenario scenario = startScenario(1)) {
+            scenario.network.delayLink(2, 1, 18 * MILLISECOND);
+            scenario.network.delayLink(3, 1, 18 * MILLISECOND);
+            scenario.runForMillis(150);
+
+            assertThat(scenario.getOwnerId(0)).isNotEqualTo(1);
+            assertThat(scenario.sumEpochs())
+                    .as("three first epochs and one election")
+                    .isEqualTo(4);
+            scenario.network.healAllNodes();
+        }
+    }
+
+    @Test
     void keepsTheOwnerThatOneFollowerSuspects() {
         try (Scenario scenario = startScenario(1)) {
             long epochSum = scenario.sumEpochs();

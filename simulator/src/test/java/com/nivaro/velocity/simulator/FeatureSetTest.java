@@ -49,6 +49,8 @@ class FeatureSetTest {
                 scenario.network.delayLink(CARD_NODE_ID, otherId, 10 * MILLISECOND);
                 scenario.network.delayLink(otherId, CARD_NODE_ID, 10 * MILLISECOND);
             }
+            // The slower links move the partition at first, and it returns once they count as normal.
+            scenario.runForMillis(20_000);
             appendCharge(scenario, scenario.createCharge(5));
 
             for (int count = 0; count < 10; count++) {

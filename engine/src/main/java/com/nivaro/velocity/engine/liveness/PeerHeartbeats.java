@@ -4,7 +4,8 @@ import com.nivaro.velocity.engine.context.Instants;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The heartbeats to one node. It is suspected while the oldest one without a reply is older than the timeout. A heartbeat
+ * The heartbeats to one node. It is suspected while the oldest one without a reply is older than the timeout, or
+ * while every reply is slow. A heartbeat
  * is identified by its stamp, which is the sender's time without its own pauses.
  */
 final class PeerHeartbeats {
@@ -20,6 +21,9 @@ final class PeerHeartbeats {
     /** Replies that are late for longer than this show the new normal. */
     private static final long MAX_FAILURE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** Heartbeats that were sent over this time and were all slow show a slow link, which no pause below the timeout imitates. */
+    private static final long MIN_SLOW_LINK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private static final int MAX_PENDING_COUNT = 64;
 
     private final RoundTripHistory history;
@@ -31,6 +35,10 @@ final class PeerHeartbeats {
     private int pendingCount;
     private long lastStamp = Instants.NEVER;
     private long repliedStamp = Instants.NEVER;
+
+    /** The first of the consecutive heartbeats with slow replies, or the largest long if the last reply was not slow. */
+    private long firstSlowStamp = Long.MAX_VALUE;
+
     private boolean isSuspected;
     private boolean hasLateReply;
     private long suspicionStartNanos;
@@ -68,6 +76,8 @@ final class PeerHeartbeats {
             pendingCount--;
         }
         long roundTripNanos = activeNanos - stamp;
+        boolean isSlow = nowNanos >= settlingEndNanos && history.isSlow(roundTripNanos);
+        firstSlowStamp = isSlow ? Math.min(firstSlowStamp, stamp) : Long.MAX_VALUE;
         if (!isSuspected) {
             if (nowNanos >= settlingEndNanos) {
                 history.addStall(roundTripNanos, nowNanos);
@@ -94,7 +104,7 @@ final class PeerHeartbeats {
 
     /** Starts or ends the suspicion, and returns whether it did. */
     boolean updateSuspicion(long activeNanos, long nowNanos) {
-        boolean isOverdue = getRemainingNanos(activeNanos) <= 0;
+        boolean isOverdue = getRemainingNanos(activeNanos) <= 0 || hasSlowLink();
         if (!isSuspected) {
             return isOverdue && nowNanos >= holdOffEndNanos && trySuspect(nowNanos);
         }
@@ -110,6 +120,10 @@ final class PeerHeartbeats {
             history.addSample(firstLateRoundTripNanos, nowNanos);
         }
         return true;
+    }
+
+    private boolean hasSlowLink() {
+        return firstSlowStamp != Long.MAX_VALUE && repliedStamp - firstSlowStamp >= MIN_SLOW_LINK_NANOS;
     }
 
     /** Starts a suspicion that lasts until a timely reply. Returns false if the node is already suspected. */

@@ -30,6 +30,9 @@ final class RoundTripHistory {
     private static final double SHARE_INTERVAL_COUNT = 32;
     private static final long BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+    /** A link that adds this to every round trip makes most writes late. */
+    private static final long MIN_SLOW_LINK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
+
     private final StallHistory stalls = new StallHistory();
     private final long minMarginNanos;
     private final long[] minNanosByInterval = new long[INTERVAL_COUNT];
@@ -44,6 +47,8 @@ final class RoundTripHistory {
     /** A longer round trip is a stall. Ordinary delays stay below it, also if they overlap. */
     private long minStallNanos = NO_TIMEOUT;
 
+    private long slowRoundTripNanos = NO_TIMEOUT;
+
     /** {@code minMarginNanos} is the least amount by which the timeout exceeds the shortest round trip. */
     RoundTripHistory(long minMarginNanos) {
         this.minMarginNanos = minMarginNanos;
@@ -52,6 +57,11 @@ final class RoundTripHistory {
     /** Returns {@link #NO_TIMEOUT} until three intervals have ended. */
     long getTimeoutNanos() {
         return Math.max(recentTimeoutNanos, stalls.getTimeoutNanos());
+    }
+
+    /** Returns whether a round trip shows a slow link if it lasts. None does while the peer has such delays regularly. */
+    boolean isSlow(long roundTripNanos) {
+        return roundTripNanos > slowRoundTripNanos && stalls.getTimeoutNanos() == 0;
     }
 
     void addSample(long roundTripNanos, long nowNanos) {
@@ -93,6 +103,9 @@ final class RoundTripHistory {
                     delayNanos * 3 / 2 + EXCESS_DELAY_FACTOR * Math.max(0, delayNanos - MAX_ORDINARY_DELAY_NANOS);
             long backlogNanos = delayedShare >= MIN_DELAYED_SHARE ? BACKLOG_NANOS : 0;
             recentTimeoutNanos = shortestNanos + Math.max(minMarginNanos + backlogNanos, marginNanos);
+            // A margin above the default stands for a machine or a network on which delays are expected.
+            long slowDelayNanos = Math.max(MIN_SLOW_LINK_DELAY_NANOS, minMarginNanos / 2);
+            slowRoundTripNanos = delayNanos < slowDelayNanos ? shortestNanos + slowDelayNanos : NO_TIMEOUT;
             minStallNanos = Math.min(
                     recentTimeoutNanos, shortestNanos + Math.max(minMarginNanos, 2 * MAX_ORDINARY_DELAY_NANOS));
         }

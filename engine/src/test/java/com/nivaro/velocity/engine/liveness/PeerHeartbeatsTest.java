@@ -65,6 +65,25 @@ class PeerHeartbeatsTest {
     }
 
     @Test
+    void suspectsAPeerWhoseRepliesAllComeJustBeforeTheTimeout() {
+        runForMillis(5_000, 2);
+        runForMillis(60, 20);
+        assertThat(heartbeats.isSuspected()).isFalse();
+        runForMillis(15, 20);
+        assertThat(heartbeats.isSuspected()).isTrue();
+
+        runForMillis(2_000, 20);
+        runForMillis(2, 2);
+        assertThat(heartbeats.isSuspected()).isFalse();
+        assertThat(suspicionCount).isOne();
+
+        runForMillis(5_000, 2);
+        runForMillis(MINUTE_MILLIS, 20);
+        assertThat(heartbeats.isSuspected()).isFalse();
+        assertThat(suspicionCount).isEqualTo(2);
+    }
+
+    @Test
     void acceptsALinkThatStaysSlow() {
         runForMillis(5_000, 2);
         runForMillis(MINUTE_MILLIS, 300);
