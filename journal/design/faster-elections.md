@@ -40,6 +40,20 @@ Two rules could turn the detector off during a series of faults. Both were found
 | Eight stalls, however far apart, quadrupled the longest | After eight pauses of 30 to 200 ms in several minutes, a pause of 10 s had a gap of 200 ms | That needs eight within 80 s. Eight within 10 minutes raise it to 45 ms |
 
 The second change costs elections on a machine that stalls for over 45 ms every half minute. Each of them ends a stall that would have been longer.
+The test that required none for stalls of up to 200 ms at that rate now covers those of up to 43 ms, and a new one those of up to 200 ms every few seconds.
+
+## A link that is slower by less than the timeout
+
+Such a link made every write of its node's partitions late, and moved nothing. In the simulator, what the owner receives was delayed for 2 s, while its followers took 2,000 writes. The cells are the late ones, as the median and the worst of 15 seeds.
+
+| Design | 10 ms | 20 ms | 100 ms | Changes of owner in 10 minutes of 1% pauses |
+|---|---|---|---|---:|
+| The timeout alone | 127; 157 | 2,000; 2,001 | 30; 41 | 0 |
+| `failure_timeout: 8ms` | 15; 20 | 16; 24 | 16; 21 | 123 |
+| **A suspicion also when all replies over 50 ms are 12 ms late** | 127; 157 | 80; 89 | 30; 41 | 0 |
+
+With 20 ms, the first slow reply arrives after 22 ms, the suspicion follows 50 ms later, and the election takes 7 ms. No design has no late request, because a write that has entered the slow link is late before its delay can be observed.
+A link that stays slow counts as normal after about 8 s, as one beyond the timeout does, and its node then gets its partitions back. `FeatureSetTest` relied on an owner behind such a link, and now waits for that.
 
 ## Needless elections
 
@@ -60,7 +74,7 @@ More noise causes fewer elections, because it raises the timeout, so they do not
 
 ## Checks
 
-- `SuspicionScheduleTest` has 2,106 further schedules of real replicas. In each millisecond of an election that commits shared entries, one follower crashes, loses its power or loses its disk. The former owner then returns without those entries.
+- `SuspicionScheduleTest` has 2,106 further schedules of real replicas. In each millisecond of an election that commits shared entries, one follower crashes, loses its power or loses its disk. The former owner then returns without those entries. They fail if the winner commits its whole log.
 - The model of [clean reboots](clean-reboot.md) got both rules: a vote request of a campaign that is lost before its sync, and a commit by a vote. Seven configurations with 14 million states passed, and its twelve known defects are still found.
   Without the condition on the epoch it loses an acknowledged entry. A new configuration with three epochs and a delayed message first failed also without the new rules. The invariant had blamed a deposed owner
   for an entry that was committed only in a later epoch, and now counts an entry from the epoch of its commit.
