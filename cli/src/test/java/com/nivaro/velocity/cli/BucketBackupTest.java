@@ -78,17 +78,20 @@ final class BucketBackupTest {
 
             String restore = "restore --shards 1 --secret-file " + new LocalSecrets(source).getSecretFile();
             assertThat(runCommand(restore + location, restored).getError()).contains("is encrypted");
+            runCommand(restore + target, restored).getOutput();
+            assertThat(countCharges(restored)).isEqualTo(2);
+            new LocalCluster(restored).deleteCluster();
             runCommand(restore + archive, restored).getOutput();
-            assertThat(runCommand("get --json transactions merchant m1", restored)
-                            .getJson()
-                            .at("/aggregates/count_5m")
-                            .asInt())
-                    .isEqualTo(3);
+            assertThat(countCharges(restored)).isEqualTo(3);
             runCommand("backup unfollow" + archive, restored).getOutput();
         } finally {
             new LocalCluster(source).deleteCluster();
             new LocalCluster(restored).deleteCluster();
         }
+    }
+
+    private static int countCharges(Path cluster) {
+        return runCommand("get --json transactions merchant m1", cluster).getJson().at("/aggregates/count_5m").asInt();
     }
 
     /** Returns what {@code backup --follow} has printed before its first cut. */

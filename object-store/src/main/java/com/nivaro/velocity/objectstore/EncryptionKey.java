@@ -3,6 +3,9 @@ package com.nivaro.velocity.objectstore;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.OutputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.ByteArrayInputStream;
 import com.google.crypto.tink.StreamingAead;
 import com.google.crypto.tink.subtle.AesGcmHkdfStreaming;
 import com.google.crypto.tink.subtle.Hkdf;
@@ -18,6 +21,8 @@ import java.util.HexFormat;
 public final class EncryptionKey {
     private static final int KEY_BYTES = 32;
     private static final int SEGMENT_BYTES = 64 << 10;
+    private static final int WARM_UP_SEGMENT_BYTES = 256;
+    private static final int WARM_UP_ROUND_COUNT = 40;
     private static final int MAX_FILE_BYTES = 1024;
 
     private final AesGcmHkdfStreaming cipher;
@@ -46,7 +51,28 @@ public final class EncryptionKey {
             throw new IOException("key file %s must hold %s bytes in Base64; create one with `openssl rand -base64 %s`"
                     .formatted(file, KEY_BYTES, KEY_BYTES));
         }
+        Thread.ofPlatform().daemon().name("cipher-warm-up").start(EncryptionKey::warmUpCipher);
         return new EncryptionKey(key);
+    }
+
+    /**
+     * The JVM uses the CPU's AES instructions only once it has compiled their callers, after thousands of segments. With
+     * real ones, that takes about a gigabyte at a fraction of the speed, in which an archive falls behind.
+     */
+    private static void warmUpCipher() {
+        try {
+            var warmUp = new AesGcmHkdfStreaming(new byte[KEY_BYTES], "HmacSha256", KEY_BYTES, WARM_UP_SEGMENT_BYTES, 0);
+            byte[] plaintext = new byte[WARM_UP_SEGMENT_BYTES * 1000];
+            for (int round = 0; round < WARM_UP_ROUND_COUNT; round++) {
+                var ciphertext = new ByteArrayOutputStream(2 * plaintext.length);
+                try (OutputStream output = warmUp.newEncryptingStream(ciphertext, new byte[0])) {
+                    output.write(plaintext);
+                }
+                warmUp.newDecryptingStream(new ByteArrayInputStream(ciphertext.toByteArray()), new byte[0]).readAllBytes();
+            }
+        } catch (GeneralSecurityException | IOException failure) {
+            throw new IllegalStateException("the cipher has failed on constant input", failure);
+        }
     }
 
     StreamingAead getCipher() {

@@ -53,11 +53,13 @@ public record Installation(Path homeDirectory, String classPath, String nodeMain
 
     /** Returns the command that runs {@code velocity} with {@code arguments}. */
     public List<String> createToolCommand(List<String> arguments) {
+        // As in bin/velocity: the ciphers and a replay need the optimizing compiler.
+        boolean copiesData = List.of("backup", "restore").contains(arguments.getFirst());
         List<String> command = Programs.createJavaCommand(
                 List.of(
                         "@" + homeDirectory.resolve("config/tool-jvm.options"),
-                        "-XX:+UseSerialGC",
-                        "-XX:TieredStopAtLevel=1",
+                        copiesData ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",
+                        "-XX:TieredStopAtLevel=" + (copiesData ? 4 : 1),
                         "-Dvelocity.home=" + homeDirectory),
                 classPath,
                 nodeMainClass);
