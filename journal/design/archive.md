@@ -29,6 +29,29 @@ The lock of a bucket is a lease. It guards no cut, only a prune against a concur
 - SeaweedFS polls a contended key's lock once per second: five keys with eight writers each took 80 s. Without contention, a conditional write takes milliseconds.
 - The SDK's paginator ends at a page without a token even if the page says that it is truncated. A prune would then miss catalogs and delete their files, so the listing is paged here.
 
+## Measurements
+
+Single runs of `benchmarks/archive`, from empty state, with 12 partitions, a key, and SeaweedFS on the same machine. Every decision is archived.
+
+| Run | Result |
+|---|---|
+| 250,000/s for 50 s, 3 nodes of 7 CPUs, before the fix below | Authorizations held: p99.9 10.8 ms, 22.8 µs, with a generator that was late. The archive fell behind and stayed so, and refunds were refused |
+| All nodes destroyed at 250,000/s, three times, before the fix | The last 11.3, 63.7 and 4.5 s were lost. No acknowledged refund was lost or approved twice, and the audits passed |
+| 150,000/s for 20 s on a busy machine, after the fix | Refunds: p50 124 ms, p99 304 ms, no error |
+| The follower paused for 90 s at 60,000/s, `wal_size_limit: 256MiB` | The log stopped growing at 385 MiB with its spare segments. A gap and a new base followed |
+| One node restores 2.1 GB in 48 partitions from the bucket, on 4 busy CPUs, before the fix | 30 and 39 s, with 33 CPU seconds, of which a third is compilation and a sixth decryption. 20 GB was not run |
+
+**Why the archive fell behind.** The first guess was the reading of the write-ahead log. Stack samples showed AES-GCM in plain Java instead.
+
+| JVM | Encryption |
+|---|---|
+| Without the optimizing compiler, as the benchmark started every command | 18 to 32 MB/s, about the log's rate |
+| With it, as `bin/velocity` starts this one | 42 to 61 MB/s for the first 64 MB, and then 720 |
+| With a warm-up on 40,000 small segments | 770 to 910 MB/s from the start |
+
+A follower that is behind writes no cut until it has caught up, because a cut needs present barriers. The run with 63.7 s shows the cost: entries that were stored could not be restored.
+Keeping the barriers of each cycle until the log reaches them would fix that. The next limit is that one thread reads, encrypts and writes each object in turn.
+
 ## Archived decisions
 
 The rule as first stated was: resume after a fenced restore of the latest cut, if every decision that updates the inputs was archived throughout the lost interval. A restore cannot see that interval, so the old cluster has to make the rule true.

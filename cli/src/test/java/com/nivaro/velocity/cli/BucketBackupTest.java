@@ -91,7 +91,10 @@ final class BucketBackupTest {
     }
 
     private static int countCharges(Path cluster) {
-        return runCommand("get --json transactions merchant m1", cluster).getJson().at("/aggregates/count_5m").asInt();
+        return runCommand("get --json transactions merchant m1", cluster)
+                .getJson()
+                .at("/aggregates/count_5m")
+                .asInt();
     }
 
     /** Returns what {@code backup --follow} has printed before its first cut. */

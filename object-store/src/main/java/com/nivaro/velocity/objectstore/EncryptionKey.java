@@ -3,14 +3,14 @@ package com.nivaro.velocity.objectstore;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.OutputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.ByteArrayInputStream;
 import com.google.crypto.tink.StreamingAead;
 import com.google.crypto.tink.subtle.AesGcmHkdfStreaming;
 import com.google.crypto.tink.subtle.Hkdf;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -61,14 +61,16 @@ public final class EncryptionKey {
      */
     private static void warmUpCipher() {
         try {
-            var warmUp = new AesGcmHkdfStreaming(new byte[KEY_BYTES], "HmacSha256", KEY_BYTES, WARM_UP_SEGMENT_BYTES, 0);
+            var warmUp =
+                    new AesGcmHkdfStreaming(new byte[KEY_BYTES], "HmacSha256", KEY_BYTES, WARM_UP_SEGMENT_BYTES, 0);
             byte[] plaintext = new byte[WARM_UP_SEGMENT_BYTES * 1000];
             for (int round = 0; round < WARM_UP_ROUND_COUNT; round++) {
                 var ciphertext = new ByteArrayOutputStream(2 * plaintext.length);
                 try (OutputStream output = warmUp.newEncryptingStream(ciphertext, new byte[0])) {
                     output.write(plaintext);
                 }
-                warmUp.newDecryptingStream(new ByteArrayInputStream(ciphertext.toByteArray()), new byte[0]).readAllBytes();
+                warmUp.newDecryptingStream(new ByteArrayInputStream(ciphertext.toByteArray()), new byte[0])
+                        .readAllBytes();
             }
         } catch (GeneralSecurityException | IOException failure) {
             throw new IllegalStateException("the cipher has failed on constant input", failure);
