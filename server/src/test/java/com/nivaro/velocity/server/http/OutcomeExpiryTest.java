@@ -51,7 +51,9 @@ class OutcomeExpiryTest {
                 appendEvents(client, "kept1-", 1, keptTime);
                 long expiringTime = System.currentTimeMillis() - RETENTION_MILLIS + LIFETIME_MILLIS;
                 appendEvents(client, "early-", 600, expiringTime);
-                appendEvents(client, "kept2-", 2, System.currentTimeMillis());
+                // Concurrent appends have no order, so the second call adds only kept2-1.
+                appendEvents(client, "kept2-", 1, keptTime);
+                appendEvents(client, "kept2-", 2, keptTime);
                 appendEvents(client, "late-", 600, expiringTime);
                 String earlyCursor = client.readOutcomes(STREAM, null, 5, ReadOptions.DEFAULTS)
                         .cursor();
