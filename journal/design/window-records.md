@@ -60,7 +60,7 @@ A card at 500 charges per second cost 11 to 16 µs per charge, as any other did.
 ## What stands in the way
 
 - **Apply costs four times the roofline's 3 µs on this machine.** The profile is flat: adding to records 26%, values for retries 21%, the guard 11% with prefetching, operands and filters 7%, and no method above 5%.
-  Generated code per key, and undo in place of stored values, are the two steps left. Neither was built.
+  [Generated code](generated-code.md) has since been built. Undo in place of stored values has not.
 - **A start at 3 CPU s per GiB at peak contradicts the bytes written.** It takes the load, plus half the CPU time of an event divided by the snapshot bytes per event. With 3 µs that needs about 800 bytes per event,
   where a pass writes 120. Below about 2,000 charges per second and partition, a pass follows time instead, and the replay shrinks up to 32-fold.
 - **`fraud-rules.yaml` writes almost as much as before.** On three nodes at 25,000/s its window files took 96 bytes per event in two runs, against 102 on 0.3.0. Each key's input repeats

@@ -121,6 +121,35 @@ class RecordStorePropertyTest {
     }
 
     @Test
+    void compactsTheSlabsThatGrowingRecordsHaveLeftDuringASnapshot() {
+        List<Column> columns =
+                List.of(new Column(AggregateFunction.COUNT, null, Column.Condition.ALWAYS, WINDOWS.get(4), 0));
+        try (Scenario scenario = new Scenario(columns, new Random(4))) {
+            int keyCount = 24_000;
+            for (int round = 0; round < 12; round++) {
+                scenario.logTime += 100;
+                for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+                    // One key in 16 stays in its first block.
+                    if (round == 0 || keyIndex % 16 != 0) {
+                        scenario.addEvent(keyIndex);
+                    }
+                }
+            }
+            long previousBytes = scenario.records.getAllocatedBytes();
+
+            var snapshots = new RecordSnapshots(scenario.records);
+            for (RecordCursor cursor = new RecordCursor(); !cursor.isFinished(); ) {
+                snapshots.writeRecords(cursor, scenario.logTime, 1 << 16, new ByteWriter());
+            }
+
+            assertThat(scenario.records.getAllocatedBytes()).isLessThan(previousBytes);
+            for (int keyIndex = 0; keyIndex < keyCount; keyIndex += 7) {
+                scenario.compareKey(keyIndex);
+            }
+        }
+    }
+
+    @Test
     void refusesOrSurvivesEveryDamagedByteOfASnapshot() {
         ByteWriter snapshot = new ByteWriter();
         try (Scenario source = new Scenario(EXAMPLE_COLUMNS, new Random(3))) {

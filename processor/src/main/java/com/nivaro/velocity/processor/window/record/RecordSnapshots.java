@@ -32,7 +32,7 @@ public final class RecordSnapshots {
         rows = store.rows;
     }
 
-    /** Continues an unfinished pass until {@code snapshot} has {@code endSize} bytes. It also frees what has expired. */
+    /** Continues an unfinished pass until {@code snapshot} has {@code endSize} bytes. It also frees what has expired, and compacts the slabs. */
     public void writeRecords(RecordCursor cursor, long logTime, int endSize, ByteWriter snapshot) {
         RecordCursor.Visitor visitor = (hash, id) -> writeRecord(hash, id, logTime, snapshot);
         // An expired record adds no bytes.
@@ -86,7 +86,7 @@ public final class RecordSnapshots {
     }
 
     private void writeRecord(int hash, int id, long logTime, ByteWriter snapshot) {
-        record.openId(hash, id);
+        record.openId(hash, store.table.compactRecord(hash, id));
         store.expireSections(logTime);
         int length = record.getLength() - record.getContentOffset();
         if (length > 0) {

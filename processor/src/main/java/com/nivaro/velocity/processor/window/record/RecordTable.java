@@ -105,6 +105,20 @@ final class RecordTable implements AutoCloseable {
         blocks.freeBlock(allocator.getHandle(id), blockBytes);
     }
 
+    /** Moves a record if that helps to empty a slab, and returns the id with which to open it. It bypasses the cache, which would reuse the same slabs. */
+    int compactRecord(int hash, int id) {
+        if (!allocator.isInSparseSlab(id)) {
+            return id;
+        }
+        long record = getAddress(id);
+        int nextId = allocator.getId(
+                allocator.allocateBlock(computeBlockBytes(getLength(record), getContentOffset(record))));
+        RawMemory.copyBytes(record, getAddress(nextId), getLength(record));
+        index.replaceId(hash, id, nextId);
+        allocator.freeBlock(allocator.getHandle(id));
+        return nextId;
+    }
+
     /** Writes the key of a new record, and returns the offset of its content. {@link #releaseKey} reverses it. */
     int storeKey(long record, WindowKey key) {
         return storeKey(record, key, prefixFieldCount == 0 ? prefixBuffer : loadPrefix(key, prefixBuffer));

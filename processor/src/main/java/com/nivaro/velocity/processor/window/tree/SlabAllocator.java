@@ -34,6 +34,9 @@ public final class SlabAllocator implements AutoCloseable {
     /** More than the slabs of the small chunks, and one for each size class. */
     private static final int MIN_EXCESS_SLAB_INDEX = 256;
 
+    /** A slab is sparse if more than one of this many blocks is free. */
+    private static final int SPARSE_SLAB_DIVISOR = 8;
+
     private final List<Slab> slabs = new ArrayList<>();
     private final BitSet mappedSlabs = new BitSet(0);
     private final BitSet emptySlabs = new BitSet(0);
@@ -143,6 +146,16 @@ public final class SlabAllocator implements AutoCloseable {
     /** Returns whether a block should be replaced by a new one, so that chunks become empty. */
     public boolean isExcess(int id) {
         return getSlabIndex(id) > MIN_EXCESS_SLAB_INDEX + (usedBytes + usedBytes / 4) / MAX_BLOCK_BYTES;
+    }
+
+    /**
+     * Returns whether a block should be replaced by one of {@link #allocateBlock}, so that its slab becomes empty. Blocks
+     * that grow leave gaps in the slabs of their earlier classes, which no other class can use.
+     */
+    public boolean isInSparseSlab(int id) {
+        Slab slab = slabs.get(getSlabIndex(id));
+        return slab.usedBlockCount < slab.blockCount - slab.blockCount / SPARSE_SLAB_DIVISOR
+                && ensurePartialSlabs(slab.blockBytes).nextSetBit(0) < slab.index;
     }
 
     /** Returns the fraction of all possible slabs that the blocks would fill. */
