@@ -39,3 +39,16 @@ These are CPU microseconds per event of `examples/scorer.yaml`, from Parquet to 
 
 The first profile also had 2.8 µs for snapshots of the windows and 2.9 µs for tracking their backfills, which `makeTransient` turns off. The compiler inlined the apply path into each of its callers, so `bin/velocity` excludes its largest methods from inlining.
 300,000 events/s on 8 cores need 26 µs, which the primary partitions almost use up.
+
+## An idle machine
+
+One run each on a 32-vCPU AMD EPYC machine, with the command on 8 of its CPUs. The times include the start of the JVM, and the export's include the restore.
+
+| Command | Events | Events/s | CPU µs per event | Goal |
+|---|---:|---:|---:|---|
+| Export of a backup of `payments.yaml` to Parquet | 30 million | 1,981,000 | 3.2 | 1,000,000: met |
+| Replay of the scorer from CSV | 8 million | 178,000 | 41.6 | 300,000: missed |
+| The same from Parquet | 8 million | 193,000 | 39.3 | 300,000: missed |
+
+The replay kept 7.5 of its 8 CPUs busy, so only less work per event can close the gap. It peaked at 6.3 GiB with 500,000 cards, of which up to 4 GiB are the heap.
+`ExportReplayTest` also passed with a million events.

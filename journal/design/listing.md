@@ -29,3 +29,15 @@ A listing can take much longer than a read of aggregates. In the same latency cl
 
 - Listing by a secondary key. A merchant's events are in every partition, and have no links.
 - Listings in the simulator's random workload. `EventListTest` runs them on real nodes, and the segments' property test compares the scan with a model.
+
+## Measurements
+
+The goal has not been measured at its size of 300 million events and 250,000 authorizations/s. `benchmarks/history` ran with 60 million events and 5,000 authorizations/s on an overloaded machine, for 15 s per step.
+
+| Step | Result | Authorizations' median p99.9 per second |
+|---|---|---:|
+| The load alone | | 18.2 ms |
+| 30 listings/s over HTTP, of 86 events on average | p50 27 ms, p99 63 ms | 18.0 ms |
+| An export without `--max-rate` | 599,000 events/s | 42.8 ms |
+
+The export shared its CPUs with the nodes. A listing reads its blocks one after another, because each has the link to the next, so 100 events can take 100 times the disk's latency.
