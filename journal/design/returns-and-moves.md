@@ -47,3 +47,21 @@ It now renames the directory, and deletes it outside the measured rows. That is 
 
 The delay doubled whenever two failbacks were less than eight delays apart, and that interval includes the delay itself. A node that failed every 22 s therefore soon waited 24 s each time, and 20 faults took up to 9 minutes.
 It now doubles only if the preferred owner loses the partition within 9 s. With log-normal pauses of 0.5%, `ElectionRateBenchmark` had 209 changes of owner, against 198 before.
+
+## After these changes
+
+One run per row, with the tracing build, without a preload, and with one fault of each kind. Only the run with refunds had a punctual generator. No request failed, and no answer was wrong.
+
+| Run | Fault | Gap, ms | Late; worst second | What they waited for |
+|---|---|---:|---|---|
+| 250,000/s with ten times the refunds, 0.06% steal | Pause; zone cut | 33; 30 | 3,087; 3,623 | The timeout. From the first suspicion to the last new owner took 6 to 7 ms |
+| 250,000/s, 1.9% steal | Pause; zone cut; link slower by 100 ms | 42; 34; 53 | 5,846; 7,735; 4,979 | With the slow link, two partitions took 14 ms from the election to their first proposal |
+| | Slow CPU; planned stop | 12; 15 | 390; 295 | |
+| | Return | 18 | 6,659; 1.4% | Half came in 31 ms on all partitions, with no long iteration or log write. The cause is unknown |
+| | Wipe; its rebuild | 10; 157 | 70; 2 million | Nothing for the first 17 s of the rebuild. Then log writes took 15 to 52 ms, and the host stole up to 27% for 10 s |
+| | A pause of 200 ms and a one-way cut, 4 and 5 s after that | 206; 329 | 19,772; 21,199 | The noise had raised the timeouts to 240 to 520 ms |
+| | Pauses of 1% for 15 s | 20 | No election | A pause of 19 ms gave round trips of 21.6 to 22.4 ms |
+| Six nodes at 150,000/s, 0.13% steal | Drain | 43 | 31,201; 19% | The catch-ups and handovers made about 2,000 late. The other 29,000 met log writes of 11 to 34 ms on all nodes for 0.3 s, 0.9 s after the last traced move. Deleting the old replicas on the shared disk is the suspect |
+| | Growth | 15 | 5,866; 2.7% | 4,113 were in one zone whose generator was 55 ms late, 23 s before a new node served |
+
+So the long iterations of a drain are gone, and the rows for returns, rebuilds and resizes are still missed. What stands in the way is the shared disk, and a timeout that stays raised for about 16 s after a noisy period.
