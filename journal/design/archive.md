@@ -20,7 +20,15 @@ Only the chosen option of each row was built. The others were rejected on paper.
 
 Claims are never deleted. The first design pruned them, and so a follower that was paused for longer than the retention would have found its number free, and gone on after a fence.
 
-The lock of a bucket is a lease. It guards no cut, only a prune against a concurrent backup. A pruner that is paused between its renewal and its deletion can still delete one file that a later backup has just reused; `backup verify` reports that.
+The lock of a bucket is a lease, and at first only it kept a prune from a concurrent backup. A pruner that was paused between its renewal and its deletion then deleted a file that a later backup had reused.
+`ExpiredLeaseTest` reproduced that, and two more losses: a repeated deletion removed a file that had been uploaded again under its old name, and a backup that was paused before its catalog reported success after a prune had deleted its files.
+
+| Option | Result |
+|---|---|
+| List the files to delete, and never use those names again | Rejected. The lists could never be dropped, because an attempt that timed out can arrive after the prune has ended |
+| New names after a takeover of the lock | Rejected. Such an attempt needs no takeover |
+| Unique names, and reuse only of what a catalog names | Rejected. An interrupted backup would start from nothing |
+| A [generation](../../docs/internals/backup.md#delayed-requests) for each prune, which lists the files to retain | Chosen. It is one object of about a catalog's size, and retained files are still shared |
 
 ## What real servers showed
 

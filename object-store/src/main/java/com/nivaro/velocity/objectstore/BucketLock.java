@@ -52,6 +52,11 @@ final class BucketLock implements ObjectStore.Lock {
         }
     }
 
+    @Override
+    public boolean canExpire() {
+        return true;
+    }
+
     /** A lock that cannot be released only delays the next writer. */
     @Override
     public synchronized void close() {

@@ -91,7 +91,10 @@ public final class StoredBackups {
             for (int intactCount = 0; firstKeptIndex > 0 && intactCount < keptCount; ) {
                 String id = ids.get(--firstKeptIndex);
                 List<String> found = verifier.findProblems(id);
-                if (found.isEmpty()) {
+                if (found.isEmpty() && target.hasRetiredFiles(id)) {
+                    problems.add("backup id=%s has files that an earlier prune may still delete, and does not count"
+                            .formatted(id));
+                } else if (found.isEmpty()) {
                     intactCount++;
                 } else {
                     problems.add(

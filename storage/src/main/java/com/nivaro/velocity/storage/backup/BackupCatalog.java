@@ -21,7 +21,11 @@ import java.util.regex.Pattern;
  */
 public record BackupCatalog(
         UUID clusterId, long sequence, Instant cutTime, byte[] settings, List<List<BackupFile>> filesByPartition) {
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
+
+    /** Written while every file has generation 0, as in a directory, so that earlier releases can read the backup. */
+    private static final int VERSION_WITHOUT_GENERATIONS = 2;
+
     private static final Pattern SEQUENCE_SUFFIX = Pattern.compile("Z-(\\d{1,18})$");
     private static final DateTimeFormatter ID_FORMAT =
             DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
@@ -62,20 +66,24 @@ public record BackupCatalog(
                 version == 1 ? 0 : in.readVarLong(),
                 Instant.ofEpochMilli(in.readLong()),
                 in.readSizedBytes(),
-                in.readList(_ -> in.readList(BackupFile::readFrom)));
+                in.readList(_ -> in.readList(_ -> BackupFile.readFrom(in, version > VERSION_WITHOUT_GENERATIONS))));
         in.requireEnd();
         return catalog;
     }
 
     public byte[] encode() {
+        boolean hasGenerations =
+                filesByPartition.stream().flatMap(List::stream).anyMatch(file -> file.generation() != 0);
         return new ByteWriter()
-                .writeInt(FORMAT_VERSION)
+                .writeInt(hasGenerations ? FORMAT_VERSION : VERSION_WITHOUT_GENERATIONS)
                 .writeLong(clusterId.getMostSignificantBits())
                 .writeLong(clusterId.getLeastSignificantBits())
                 .writeVarLong(sequence)
                 .writeLong(cutTime.toEpochMilli())
                 .writeSizedBytes(settings)
-                .writeList(filesByPartition, (files, out) -> out.writeList(files, BackupFile::writeTo))
+                .writeList(
+                        filesByPartition,
+                        (files, out) -> out.writeList(files, (file, _) -> file.writeTo(out, hasGenerations)))
                 .toByteArray();
     }
 }

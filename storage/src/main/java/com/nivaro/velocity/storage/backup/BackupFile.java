@@ -22,12 +22,17 @@ import java.util.zip.CheckedInputStream;
  *
  * @param fingerprint the content hash in the manifest, or else {@link #computeFingerprint}
  * @param checksum the CRC-32C of the whole file
+ * @param generation distinguishes the stored name from those that a prune has retired; see {@link FileGeneration}
  */
-public record BackupFile(String name, long byteCount, long fingerprint, int checksum) {
+public record BackupFile(String name, long byteCount, long fingerprint, int checksum, long generation) {
     /** The name of the log entries that follow the checkpoint. */
     static final String ENTRIES_NAME = "entries";
 
     private static final int FINGERPRINT_BYTES = 16 << 10;
+
+    public BackupFile(String name, long byteCount, long fingerprint, int checksum) {
+        this(name, byteCount, fingerprint, checksum, 0);
+    }
 
     /**
      * Identifies an immutable file by its size and its end, which holds an index file's salted checksum or a chunk
@@ -50,23 +55,33 @@ public record BackupFile(String name, long byteCount, long fingerprint, int chec
         }
     }
 
-    /** Returns the stored name of a file without its last part, which is the checksum or {@code partial}. */
+    /** Returns the stored name of a file without its last part, which starts with the checksum or is {@code partial}. */
     static String formatStem(String name, long fingerprint) {
         return String.format(Locale.ROOT, "%s.%016x.", name.replace('/', '_'), fingerprint);
     }
 
-    static BackupFile readFrom(ByteReader in) {
+    static BackupFile readFrom(ByteReader in, boolean hasGeneration) {
         TransferFile file = TransferFile.readFrom(in);
-        return new BackupFile(file.name(), file.byteCount(), in.readLong(), in.readInt());
+        return new BackupFile(
+                file.name(), file.byteCount(), in.readLong(), in.readInt(), hasGeneration ? in.readVarLong() : 0);
     }
 
-    void writeTo(ByteWriter out) {
+    void writeTo(ByteWriter out, boolean hasGeneration) {
         new TransferFile(name, byteCount).writeTo(out);
         out.writeLong(fingerprint).writeInt(checksum);
+        if (hasGeneration) {
+            out.writeVarLong(generation);
+        }
+    }
+
+    BackupFile withGeneration(long newGeneration) {
+        return new BackupFile(name, byteCount, fingerprint, checksum, newGeneration);
     }
 
     public String getStoredName() {
-        return formatStem(name, fingerprint) + HexFormat.of().toHexDigits(checksum);
+        return formatStem(name, fingerprint)
+                + HexFormat.of().toHexDigits(checksum)
+                + (generation == 0 ? "" : "-" + generation);
     }
 
     /** Copies this file's {@code content} to {@code output}; the exception names {@code location} if it is not intact. */

@@ -23,23 +23,28 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies into a target those files of a {@link BackupSnapshot} that it lacks. For a bucket or an encrypted target, the
- * new files of one partition pass through a {@link StagingDirectory}. One thread uses it at a time.
+ * new files of one partition pass through a {@link StagingDirectory}. One thread uses it at a time, under one
+ * acquisition of the target's lock.
  */
 public final class BackupReceiver {
     private static final String PARTIAL_SUFFIX = "partial";
     private static final int UPLOAD_THREAD_COUNT = 4;
-    private static final Pattern STORED_NAME = Pattern.compile("(.+\\.[0-9a-f]{16}\\.)([0-9a-f]{8}|partial)");
+    private static final Pattern STORED_NAME =
+            Pattern.compile("(.+\\.[0-9a-f]{16}\\.)(?:([0-9a-f]{8})(?:-\\d+)?|partial)");
 
     private final BackupTarget target;
     private final Pacer pacer;
     private final AtomicLong reusedBytes = new AtomicLong();
+    private @Nullable FileGeneration generation;
 
     /** The files of one partition, and the sender's description of its cluster. */
     public record Result(byte[] settings, List<BackupFile> files) {}
@@ -102,22 +107,23 @@ public final class BackupReceiver {
             TransferStream stream, int partition, List<Offer> offers, Path directory, boolean isStaged)
             throws IOException {
         Map<String, Long> sizeByName = target.listFiles(partition);
-        Map<String, String> completeNameByStem = listCompleteNames(sizeByName.keySet());
+        Map<String, List<Integer>> checksumsByStem = listChecksums(sizeByName.keySet());
+        FileGeneration current = loadGeneration();
         List<BackupFile> files = new ArrayList<>();
         List<Offer> missingOffers = new ArrayList<>();
         var requests = new ByteWriter();
         for (Offer offer : offers) {
-            String name = completeNameByStem.get(offer.getStem());
-            boolean isMissing = true;
-            if (name != null && sizeByName.getOrDefault(name, -1L) == offer.file.byteCount()) {
-                files.add(offer.withChecksum(
-                        HexFormat.fromHexDigits(name.substring(offer.getStem().length()))));
+            Optional<BackupFile> reused = checksumsByStem.getOrDefault(offer.getStem(), List.of()).stream()
+                    .map(checksum -> current.applyCurrentName(partition, offer.withChecksum(checksum)))
+                    .filter(file -> sizeByName.getOrDefault(file.getStoredName(), -1L) == file.byteCount())
+                    .findFirst();
+            if (reused.isPresent()) {
+                files.add(reused.get());
                 reusedBytes.addAndGet(offer.file.byteCount());
-                isMissing = false;
             } else {
                 missingOffers.add(offer);
             }
-            requests.writeBoolean(isMissing);
+            requests.writeBoolean(reused.isEmpty());
         }
         stream.sendMessage(requests.toByteArray());
         for (Offer offer : missingOffers) {
@@ -132,7 +138,7 @@ public final class BackupReceiver {
             throw new DamagedStoreException("the node's checkpoint is damaged: " + cause.getMessage(), cause);
         }
         for (Offer offer : missingOffers) {
-            newFiles.add(completeFile(directory, offer));
+            newFiles.add(completeFile(partition, directory, offer));
         }
         Directories.syncPath(directory);
         stream.reportResult(true);
@@ -166,9 +172,17 @@ public final class BackupReceiver {
         }
     }
 
-    private static BackupFile completeFile(Path directory, Offer offer) throws IOException {
+    private FileGeneration loadGeneration() throws IOException {
+        if (generation == null) {
+            generation = target.readGeneration();
+        }
+        return generation;
+    }
+
+    private BackupFile completeFile(int partition, Path directory, Offer offer) throws IOException {
         Path path = directory.resolve(offer.getStem() + PARTIAL_SUFFIX);
-        BackupFile file = offer.withChecksum(BackupFile.computeChecksum(path));
+        BackupFile file =
+                loadGeneration().applyCurrentName(partition, offer.withChecksum(BackupFile.computeChecksum(path)));
         Files.move(path, directory.resolve(file.getStoredName()), StandardCopyOption.ATOMIC_MOVE);
         return file;
     }
@@ -184,14 +198,16 @@ public final class BackupReceiver {
         });
     }
 
-    private static Map<String, String> listCompleteNames(Set<String> names) {
-        Map<String, String> nameByStem = new HashMap<>();
+    private static Map<String, List<Integer>> listChecksums(Set<String> names) {
+        Map<String, List<Integer>> checksumsByStem = new HashMap<>();
         for (String name : names) {
             Matcher parts = STORED_NAME.matcher(name);
-            if (parts.matches() && !parts.group(2).equals(PARTIAL_SUFFIX)) {
-                nameByStem.put(parts.group(1), name);
+            if (parts.matches() && parts.group(2) != null) {
+                checksumsByStem
+                        .computeIfAbsent(parts.group(1), _ -> new ArrayList<>())
+                        .add(HexFormat.fromHexDigits(parts.group(2)));
             }
         }
-        return nameByStem;
+        return checksumsByStem;
     }
 }

@@ -14,6 +14,7 @@ import com.nivaro.velocity.storage.file.Pacer;
 import com.nivaro.velocity.storage.file.PrivateFiles;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,12 +33,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The backups of one cluster, laid out as in {@code docs/internals/backup.md}. Methods that write need {@link #lockTarget}. */
 public final class BackupTarget {
     private static final String CATALOG_SUFFIX = ".backup";
     private static final String FILES_NAME = "files";
+    private static final String GENERATIONS_NAME = "generations";
     private static final String SOURCES_NAME = "sources";
     private static final int DOWNLOAD_THREAD_COUNT = 4;
 
@@ -120,6 +124,8 @@ public final class BackupTarget {
             requireFiles(catalog, partition);
         }
         replaceFile(catalog.getId() + CATALOG_SUFFIX, catalog.encode());
+        // A prune that took the lock over before that write has not seen the catalog, and deletes its files.
+        requireLock();
     }
 
     /** Returns the node that each partition was last copied from, or an empty list if that is not known. */
@@ -153,10 +159,12 @@ public final class BackupTarget {
     /** Deletes the backups {@code ids} and every file that no other backup needs. Returns the freed bytes. */
     public long deleteBackups(List<String> ids) throws IOException {
         Set<String> retainedNames = new HashSet<>();
+        List<BackupCatalog> retainedCatalogs = new ArrayList<>();
         int partitionCount = 0;
         for (String id : listIds()) {
             if (!ids.contains(id)) {
                 BackupCatalog catalog = readCatalog(id);
+                retainedCatalogs.add(catalog);
                 partitionCount = Math.max(partitionCount, catalog.getPartitionCount());
                 for (int partition = 0; partition < catalog.getPartitionCount(); partition++) {
                     for (BackupFile file : catalog.filesByPartition().get(partition)) {
@@ -169,19 +177,36 @@ public final class BackupTarget {
             requireLock();
             store.deleteObject(id + CATALOG_SUFFIX);
         }
+        List<String> obsoleteNames = new ArrayList<>();
         long freedBytes = 0;
         for (int partition = 0; partition < partitionCount; partition++) {
             for (Map.Entry<String, Long> file : listFiles(partition).entrySet()) {
                 String name = formatObjectName(partition, file.getKey());
                 if (!retainedNames.contains(name) && BackupReceiver.isStoredName(file.getKey())) {
-                    requireLock();
-                    store.deleteObject(name);
+                    obsoleteNames.add(name);
                     freedBytes += file.getValue();
                 }
             }
         }
+        ObjectStore.Lock current = lock;
+        if (!obsoleteNames.isEmpty() && current != null && current.canExpire()) {
+            startGeneration(retainedCatalogs);
+        }
+        for (String name : obsoleteNames) {
+            requireLock();
+            store.deleteObject(name);
+        }
         store.deleteUnfinishedWrites();
         return freedBytes;
+    }
+
+    /** Returns whether a delayed deletion may still remove a file of the backup {@code id}. */
+    public boolean hasRetiredFiles(String id) throws IOException {
+        FileGeneration generation = readGeneration();
+        BackupCatalog catalog = readCatalog(id);
+        return IntStream.range(0, catalog.getPartitionCount())
+                .anyMatch(partition -> catalog.filesByPartition().get(partition).stream()
+                        .anyMatch(file -> !generation.hasCurrentName(partition, file)));
     }
 
     /** Throws, without reading any content, if a file of {@code partition} is missing or has another size. */
@@ -243,6 +268,18 @@ public final class BackupTarget {
         return store.listObjects(formatObjectName(partition, ""));
     }
 
+    /** A damaged generation inherits no file, so the next backup copies those again. */
+    FileGeneration readGeneration() throws IOException {
+        long number = listGenerations().stream().max(Long::compare).orElse(0L);
+        try {
+            return number == 0
+                    ? new FileGeneration(0, Map.of())
+                    : readFile(GENERATIONS_NAME + "/" + number, in -> FileGeneration.decode(number, in));
+        } catch (DamagedStoreException _) {
+            return new FileGeneration(number, Map.of());
+        }
+    }
+
     /** Copies {@code file} to {@code output}; the exception names it if it is not intact. */
     void copyVerified(int partition, BackupFile file, OutputStream output) throws IOException {
         try (InputStream input = openFile(partition, file)) {
@@ -280,6 +317,30 @@ public final class BackupTarget {
             return new LogSums(epochSum, indexSum);
         } catch (IOException unreadable) {
             return new LogSums(Long.MAX_VALUE, Long.MAX_VALUE);
+        }
+    }
+
+    private List<Long> listGenerations() throws IOException {
+        return store.listObjects(GENERATIONS_NAME).keySet().stream()
+                .filter(name -> name.matches("[1-9][0-9]{0,17}"))
+                .map(Long::valueOf)
+                .toList();
+    }
+
+    /** Durably retires every name that {@code retainedCatalogs} lack. The write is conditional, so a delayed one replaces nothing. */
+    private void startGeneration(List<BackupCatalog> retainedCatalogs) throws IOException {
+        FileGeneration next = readGeneration().createSuccessor(retainedCatalogs);
+        var content = new ByteArrayOutputStream();
+        ChunkFile.writeChunks(content, List.of(next.encode()));
+        requireLock();
+        if (!store.tryCreateObject(GENERATIONS_NAME + "/" + next.number(), content.toByteArray())) {
+            throw new IOException(
+                    "another prune of %s has started generation=%s; repeat the command".formatted(this, next.number()));
+        }
+        for (long number : listGenerations()) {
+            if (number < next.number()) {
+                store.deleteObject(GENERATIONS_NAME + "/" + number);
+            }
         }
     }
 

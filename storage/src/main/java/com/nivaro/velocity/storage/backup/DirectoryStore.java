@@ -126,6 +126,11 @@ public record DirectoryStore(Path root) implements ObjectStore {
             public void requireHeld() {}
 
             @Override
+            public boolean canExpire() {
+                return false;
+            }
+
+            @Override
             public void close() throws IOException {
                 channel.close();
             }

@@ -22,6 +22,9 @@ public interface ObjectStore extends Closeable {
     interface Lock extends Closeable {
         /** Throws if another writer has taken the lock over. */
         void requireHeld() throws IOException;
+
+        /** Returns whether this is a lease, so that a request of its holder can take effect after a takeover. */
+        boolean canExpire();
     }
 
     /** Returns the path or URL of {@code name} for messages. The empty name is that of the store. */

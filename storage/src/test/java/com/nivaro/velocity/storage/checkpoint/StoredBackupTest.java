@@ -10,23 +10,17 @@ import com.nivaro.velocity.protocol.codec.Hashes;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.storage.backup.BackupCatalog;
 import com.nivaro.velocity.storage.backup.BackupFile;
-import com.nivaro.velocity.storage.backup.BackupReceiver;
 import com.nivaro.velocity.storage.backup.BackupSnapshot;
 import com.nivaro.velocity.storage.backup.BackupTarget;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
-import java.nio.channels.Channels;
-import java.nio.channels.Pipe;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -186,26 +180,6 @@ final class StoredBackupTest {
     }
 
     private BackupCatalog copySnapshot(BackupSnapshot snapshot, long sequence, Instant cutTime) throws IOException {
-        Pipe files = Pipe.open();
-        Pipe requests = Pipe.open();
-        try (var _ = getTarget().lockTarget();
-                ExecutorService sender = Executors.newSingleThreadExecutor();
-                var filesInput = Channels.newInputStream(files.source());
-                var requestsOutput = Channels.newOutputStream(requests.sink())) {
-            var _ = sender.submit(() -> {
-                try (var input = Channels.newInputStream(requests.source());
-                        var output = Channels.newOutputStream(files.sink())) {
-                    snapshot.sendFiles(input, output, new byte[0]);
-                    return true;
-                }
-            });
-            BackupReceiver.Result result =
-                    new BackupReceiver(getTarget(), 1L << 40).receivePartition(0, filesInput, requestsOutput);
-            var catalog = new BackupCatalog(new UUID(1, 2), sequence, cutTime, new byte[0], List.of(result.files()));
-            getTarget().commitBackup(catalog);
-            return catalog;
-        } finally {
-            snapshot.deleteFiles();
-        }
+        return BackupTransfers.copySnapshot(snapshot, getTarget(), sequence, cutTime);
     }
 }
