@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
+import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -110,13 +111,18 @@ final class ScrubTest {
                 .getOrDefault(name, -1L);
     }
 
-    private Path findFile(String pattern) throws IOException {
+    private Path findFile(String pattern) {
         Path state = directory.resolve("data-1/state");
-        try (Stream<Path> paths = Files.walk(state)) {
-            return paths.filter(state.getFileSystem().getPathMatcher(pattern)::matches)
-                    .findFirst()
-                    .orElseThrow();
-        }
+        return listStoredFiles(state.toFile())
+                .filter(state.getFileSystem().getPathMatcher(pattern)::matches)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Omits the snapshots of outgoing copies, which a running node deletes at any time. */
+    private static Stream<Path> listStoredFiles(File file) {
+        File[] children = file.listFiles((_, name) -> !name.startsWith("outgoing-"));
+        return children == null ? Stream.of(file.toPath()) : Stream.of(children).flatMap(ScrubTest::listStoredFiles);
     }
 
     /** Changes a byte near the start of a file, which no request reads here. */
