@@ -67,3 +67,28 @@ What stands in the way:
 - **The scorer computes.** At saturation the shards take 63 of its 75 µs, since all three replicas evaluate the features that a retry needs. The `periodic` threads took another 5.7 µs, for the page faults of growing memory.
 - **At 1,000,000/s the shards cost 9.6 µs, exactly as before**, so the changes to rows have not shown at that rate. With the disk taken away the limit holds; on the shared disk it does not.
 - **At 250,000/s the machines still wait.** The typical request takes twice the limit.
+
+## Full size, after the concurrent copies (`66cad7c6`)
+
+42 nodes of 4 virtual CPUs and 16 GiB, six generators of 8, 56 partitions, a round trip of 2 ms between zones through tunnels, fsync, no TLS, `wal_size_limit: 2GiB`. One run.
+`e5af385d` stored 3.6 billion events, which is **201 GB per zone**, at about 2.4 million/s. The state was 223 GB at the end. The hypervisor stole a median of 13% of a node's CPU time, and 61% of node 8's.
+The generators' p99.9 send delay was 2 to 21 ms. **No phase kept the limit**, which is the echo's p99.9 plus 10 ms. The cells give the range of the six generators. 22 of their 24 audits found no violation, and two were ended before their result.
+
+| Phase at 250,000/s | Typical; slowest 1%; p99.9, ms | Limit: the bare echo's median; p99.9 | What the machines did | Why the last were last |
+|---|---|---|---|---|
+| Steady, 90 s on a full window | 15 to 24; 47 to 91; **127 to 176** | 9 to 14; 39 to 76 | A typical node: 14% in user code, 27% in the kernel, 5% in interrupts, the rest idle or stolen | A node's p99.9 was 30 to 50 ms below 5% of steal, and up to 300 ms above 30%. An echo crosses two nodes, and the requests all 42 |
+| Start of all nodes after a kill, without load | Half listened after 17 s, 90% after 24 s, the last after 58 s | About 3 s: a JVM, and 0.34 GiB of windows at 3 CPU s/GiB | Windows took 7 to 14 CPU s/GiB | Four nodes ran a warm-up, probably because the others already served |
+| Rebuild of node 22, 14.9 GB | 15 to 36; 150 to 306; **435 to 679** | 8 to 20; 28 to 119 | 31 s of warm-up, then **40 MB/s** under load. Two partitions were done after 178 s, and the others after 351 s, mostly without load | Its partitions now needed node 8 for every commit, so the pacer slowed the copies. The last two came from node 8 at 20 MB/s, while the other source was idle |
+| Zone `a` down for 15 minutes | One generator, until the disks were short: 16 ms typical, and 153 ms as the median second's p99.9 | 6; 40 | The loss of the zone delayed requests by up to 1.2 s. After 700 s, the other nodes began to reach their disk reserve, and refused **28 million writes** as `overloaded` | Our sizing: the growth during the run and the retained log left less than the reserve of 7 GiB, on disks of 24 GiB |
+| Return of that zone | Half of its nodes had their copies after 60 s, 90% after 96 s, the last after 121 s | About 10 s for 1 GB per node | 31 s of warm-up. 54 replicas copied about 260 MB each | Two replicas copied all 4 GB, because the sender did not confirm their digest |
+| The first 70 s of a backup, 285 MiB/s, within a run of 210 s | 15 to 19; 68 to 83; 156 to 160, without the generator on the backup's machine, which had 1,575 | 7 to 27; 26 to 270 | No machine had room for the rest | Not traced |
+
+A drain was refused, as it should be, because no node of the zone had room for a replica. So the rebalance is not measured.
+
+What stands in the way at this size:
+
+- **These machines.** A commit needs two of three replicas, so one slow node is hidden only while both of its peers are up. The test cannot separate the product's tail from the steal.
+- **Bounded-stale reads of merchants lag** 72 to 81 ms at the median and 313 to 324 ms at p99.9, against a target of 100 ms. Such a read follows all 56 sources, and so the slowest. Reads of cards lag 6 and 77 to 85 ms.
+- **Ownership still moves** about 18 times a minute without a fault, as before.
+- A copy does not change to a faster source, and the pacer cannot tell a slow peer from delays that the copy causes.
+- The warm-up costs a returning node 30 s on 4 CPUs.
