@@ -92,3 +92,16 @@ What stands in the way at this size:
 - **Ownership still moves** about 18 times a minute without a fault, as before.
 - A copy does not change to a faster source, and the pacer cannot tell a slow peer from delays that the copy causes.
 - The warm-up costs a returning node 30 s on 4 CPUs.
+
+## One machine, after generated code and plain appends (`cbc771b7`)
+
+The same machine type with at most 0.1% steal, one run of each, with a valid generator and without a profiler. The shares come from profiled runs of slightly older commits, in [generated code](../design/generated-code.md) and [plain appends](../design/plain-appends.md).
+A run at 250,000/s met 14% steal and did not finish, so that row was not repeated.
+
+| Run | Typical; p99.9 | Limit | Where the CPU goes | Why the slowest were slow |
+|---|---|---|---|---|
+| 1,000,000/s on tmpfs, window of 90 s, 40 s | 6.7; 14.4 ms, at 11.8 µs. The limit held | 2 ms and about 6 µs | Shards 65%, checkpoints 22% | Not traced |
+| The scorer at 200,000/s on tmpfs, 300,000 cards, 20 s | 7.1; 34 ms, at 71 µs | 2 ms and about 41 µs | Shards 77%, of which apply takes 79%; checkpoints 13% | Not traced. Five pinned shards are about 80% busy |
+| 600 clients at 250,000/s, nodes of 5 CPUs, 15 s | 9.6; 59 ms, at 35 µs | 2.6 ms | Not profiled | Not traced |
+
+The scorer's tail at low rates was not computation: unpinned shards shared CPUs. What stands in its way now is apply, whose profile is flat. At 1,000,000/s it is the latency of memory, and on the shared disk the host's writeback.
