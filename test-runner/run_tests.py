@@ -84,7 +84,7 @@ def create_lint_jobs(modules: list[Module], profile_options: list[str]) -> list[
 
 
 def report_job(result: JobResult, cases: list[CaseResult], elapsed_seconds: float) -> None:
-    status = "passed" if result.exit_status == 0 else "FAILED"
+    status = "passed" if result.exit_status == 0 else f"FAILED with exit status {result.exit_status}:"
     print(f"[{elapsed_seconds:4.0f} s] {status} {result.job.name}: {result.elapsed_seconds:.0f} s, {len(cases)} tests")
     if result.exit_status != 0 or result.job.name == "scripts":
         lines = result.job.log_file.read_text(errors="replace").splitlines()

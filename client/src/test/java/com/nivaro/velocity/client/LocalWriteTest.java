@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,7 +54,7 @@ class LocalWriteTest extends FakeClusterFixture {
             startAppend();
             cluster.takeRequest(FrameType.APPEND, 2);
         }
-        Thread.sleep(7);
+        VirtualClock.sleep(Duration.ofMillis(7));
 
         CompletableFuture<AppendResult> future = startAppend();
         cluster.takeRequest(FrameType.APPEND, 1).answerAppend(3);

@@ -3,6 +3,7 @@ package com.nivaro.velocity.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -19,12 +20,12 @@ class SendTimeTest extends FakeClusterFixture {
         FakeRequest firstAttempt = cluster.takeRequest(FrameType.APPEND, 1);
         assertThat(owner.sendTimes).isEmpty();
 
-        long startNanos = System.nanoTime();
+        long startNanos = MonotonicClock.nanoTime();
         owner.announceClock(NODE_NANOS);
         firstAttempt.refuse(ErrorCode.OVERLOADED);
         cluster.takeRequest(FrameType.APPEND, 1).refuse(ErrorCode.IDENTITY_CONFLICT);
 
-        assertThat(owner.sendTimes.poll()).isBetween(NODE_NANOS, NODE_NANOS + System.nanoTime() - startNanos);
+        assertThat(owner.sendTimes.poll()).isBetween(NODE_NANOS, NODE_NANOS + MonotonicClock.nanoTime() - startNanos);
         assertThat(FakeCluster.getFailure(append).getCode()).isEqualTo(ErrorCode.IDENTITY_CONFLICT);
     }
 }
