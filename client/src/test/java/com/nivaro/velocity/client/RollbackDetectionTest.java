@@ -1,9 +1,9 @@
 package com.nivaro.velocity.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertTimeout;
 
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.PositionStatus;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.upgrade.Feature;
@@ -70,6 +70,8 @@ class RollbackDetectionTest extends FakeClusterFixture {
         cluster.getNode(3).close();
         checks.take();
 
-        assertTimeout(Duration.ofSeconds(5), () -> client.close(Duration.ofMinutes(1)));
+        long startNanos = MonotonicClock.nanoTime();
+        client.close(Duration.ofMinutes(1));
+        assertThat(Duration.ofNanos(MonotonicClock.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(5));
     }
 }

@@ -45,7 +45,7 @@ class UnroutedRollbackDetectionTest extends FakeClusterFixture {
     private volatile boolean answersChecks;
 
     @BeforeEach
-    @Timeout(20)
+    @Timeout(120)
     void acknowledgeWrite() throws InterruptedException {
         cluster.featureLevel = Feature.POSITION_CHECKS.getLevel();
         IntStream.rangeClosed(1, 3).mapToObj(cluster::getNode).forEach(node -> {

@@ -1,5 +1,7 @@
 package com.nivaro.velocity.client;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.nivaro.velocity.protocol.MonotonicClock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,7 +29,11 @@ final class VirtualClock implements BeforeEachCallback, AfterEachCallback {
     /** A thread that polls for an instant must not stop the clock. */
     private static final int MAX_SKIPPED_TICK_COUNT = 100;
 
+    /** Fails a test in which the client has waited for its default timeout of 60 s. */
+    private static final Duration MAX_TEST_DURATION = Duration.ofSeconds(20);
+
     private final AtomicLong nowNanos = new AtomicLong();
+    private long startNanos;
     private Thread ticker;
 
     static void sleep(Duration duration) {
@@ -39,7 +45,8 @@ final class VirtualClock implements BeforeEachCallback, AfterEachCallback {
 
     @Override
     public void beforeEach(ExtensionContext context) throws ReflectiveOperationException {
-        nowNanos.set(System.nanoTime());
+        startNanos = System.nanoTime();
+        nowNanos.set(startNanos);
         setSource(nowNanos::incrementAndGet);
         ticker = new Thread(this::runTicks, "virtual-clock");
         ticker.start();
@@ -50,6 +57,7 @@ final class VirtualClock implements BeforeEachCallback, AfterEachCallback {
         ticker.interrupt();
         ticker.join();
         setSource(System::nanoTime);
+        assertThat(Duration.ofNanos(nowNanos.get() - startNanos)).isLessThan(MAX_TEST_DURATION);
     }
 
     private static void setSource(LongSupplier source) throws ReflectiveOperationException {
