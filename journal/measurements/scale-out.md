@@ -172,3 +172,7 @@ batcher's rate limit had already bounded those packets, so the gain is small. 48
 **The tail at the lower rate is worse in all three pairs.** The cause is unknown; the client's shorter ramp, which returns writes to a slow follower sooner, is a candidate.
 A handshake took 15 ms at p50 there, inside a zone too. With 48 generators offering 6,000,000/s, 4,186,000/s were acknowledged. Seven more clusters of three nodes saturated at
 361,000 to 443,000/s; against their median, 48 nodes reach 65% of linear.
+
+## Twelve nodes with the history store
+
+**Question.** Do twelve nodes acknowledge 90% of four times the saturation rate of three, with the hot merchant? On one machine of 32 CPUs, twelve nodes and their clients fill the machine before any node saturates, so that run could only compare CPU time. The smallest cluster that answers it has twelve nodes and twelve generators of 4 cores.
