@@ -3,6 +3,7 @@ package com.nivaro.velocity.objectstore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.storage.backup.BackupTarget;
 import com.nivaro.velocity.storage.backup.DirectoryStore;
 import com.nivaro.velocity.storage.backup.ObjectStore;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
@@ -65,6 +66,18 @@ final class EncryptedStoreTest {
         assertThatThrownBy(openedEarlier::lockStore).hasMessageContaining("another key");
         assertThatThrownBy(() -> EncryptedStore.applyKey(new DirectoryStore(directory), null))
                 .hasMessageContaining("give its key with --key-file");
+    }
+
+    @Test
+    void createsAnAbsentDirectoryForTheFirstBackup() throws IOException {
+        Path parent = directory;
+        directory = parent.resolve("absent");
+        var target = new BackupTarget(openStore(1));
+
+        try (var _ = target.lockTarget()) {
+            assertThat(target.listIds()).isEmpty();
+        }
+        assertThat(parent.resolve("absent/encryption")).exists();
     }
 
     @Test

@@ -65,9 +65,7 @@ public final class BackupTarget {
     /** Creates the directory if it is absent, and excludes other writers until the result is closed. */
     public Closeable lockTarget() throws IOException {
         Path root = store.findLocalPath("");
-        if (root == null || Files.exists(root)) {
-            requireNoForeignSources();
-        }
+        requireNoForeignSources();
         if (root != null) {
             PrivateFiles.restrictIfPublic(PrivateFiles.createDirectories(root.resolve(FILES_NAME)));
         }
@@ -345,7 +343,13 @@ public final class BackupTarget {
     }
 
     private void requireNoForeignSources() throws IOException {
-        Set<String> names = store.listObjects("").keySet();
+        Set<String> names;
+        try {
+            names = store.listObjects("").keySet();
+        } catch (NoSuchFileException _) {
+            // The target is a directory that does not exist yet.
+            return;
+        }
         if (names.contains(SOURCES_NAME)
                 && !names.contains("lock")
                 && readSources().isEmpty()
