@@ -121,6 +121,23 @@ class ClusterClockTest {
         assertThat(clock.isDisputed()).isFalse();
     }
 
+    @Test
+    void ignoresASlowClockWhoseEarlierCorrectionItHasDisputed() {
+        runForMillis(100, -DAY_MILLIS, 0);
+        // Zone 2 is unreachable while the clock of zone 1 is corrected.
+        advanceMillis(2_000);
+        for (int count = 0; count < 10; count++) {
+            advanceMillis(50);
+            addSample(1, 0, new Report(DAY_MILLIS, 0));
+        }
+        assertThat(clock.isDisputed()).isTrue();
+
+        runForMillis(1_000, -DAY_MILLIS, 0);
+
+        assertThat(clock.isDisputed()).isFalse();
+        assertThat(clock.getTimeMillis()).isEqualTo(trueMillis);
+    }
+
     private void runForMillis(long millis, long firstPeerErrorMillis, long secondPeerErrorMillis) {
         for (long elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += 50) {
             advanceMillis(50);
@@ -130,6 +147,10 @@ class ClusterClockTest {
     }
 
     private void addSample(int zoneIndex, long errorMillis) {
+        addSample(zoneIndex, errorMillis, new Report(0, 0));
+    }
+
+    private void addSample(int zoneIndex, long errorMillis, Report step) {
         clock.addSample(
                 zoneIndex,
                 new Sample(
@@ -138,7 +159,7 @@ class ClusterClockTest {
                         readClocks(),
                         trueMillis + errorMillis,
                         false,
-                        new Report(0, 0)));
+                        step));
         advanceMillis(0);
     }
 
