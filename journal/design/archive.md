@@ -57,8 +57,8 @@ Single runs of `benchmarks/archive`, from empty state, with 12 partitions, a key
 | With it, as `bin/velocity` starts this one | 42 to 61 MB/s for the first 64 MB, and then 720 |
 | With a warm-up on 40,000 small segments | 770 to 910 MB/s from the start |
 
-A follower that is behind writes no cut until it has caught up, because a cut needs present barriers. The run with 63.7 s shows the cost: entries that were stored could not be restored.
-Keeping the barriers of each cycle until the log reaches them would fix that. The next limit is that one thread reads, encrypts and writes each object in turn.
+At first a follower that was behind wrote no cut until it had caught up, because it used only the present barriers. The run with 63.7 s shows the cost: entries that were stored could not be restored.
+It now keeps each cut until the log reaches it (`ArchiveTest.writesCutsWhileTheFollowerStaysBehind` failed before). The next limit is that one thread reads, encrypts and writes each object in turn.
 
 ## Archived decisions
 

@@ -17,7 +17,7 @@ public final class ArchiveEnd {
      * cut for complete. Null skips that, for an archive that is lost or has been fenced.
      */
     public static void endArchive(VelocityClient client, @Nullable ObjectStore store) throws IOException {
-        var reader = new ClusterReader(client);
+        var reader = new ClusterReader(client, 0);
         ArchiveClaims.Cluster cluster = reader.readStart().cluster();
         if (store != null) {
             new ArchiveLog(store).claimLog(newest -> {

@@ -21,6 +21,7 @@ import com.nivaro.velocity.storage.archive.LogSection;
 import com.nivaro.velocity.storage.backup.BackupTarget;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
@@ -54,8 +55,14 @@ public final class ArchiveFollower {
      * @param retention how far back cuts stay restorable
      * @param maxLag the cluster reports a problem if the newest cut is older
      * @param maxLogBytes the log after which the next base starts
+     * @param maxBufferedBytes bounds the memory and the size of an object, apart from two pages per partition
      */
-    public record Options(BackupRun.Options backup, Duration retention, Duration maxLag, long maxLogBytes) {
+    public record Options(
+            BackupRun.Options backup, Duration retention, Duration maxLag, long maxLogBytes, long maxBufferedBytes) {
+        public Options(BackupRun.Options backup, Duration retention, Duration maxLag, long maxLogBytes) {
+            this(backup, retention, maxLag, maxLogBytes, 64L << 20);
+        }
+
         void reportProgress(String message) {
             backup.progressListener().accept(message);
         }
@@ -65,12 +72,25 @@ public final class ArchiveFollower {
     private record Cycle(
             @Nullable Base base, long commandTimeMillis, List<LogPage.Replica> first, List<LogPage.Replica> second) {}
 
+    /** A cut whose entries may not have been read yet. {@code replicas} are those of the barrier that ends its writes. */
+    private record PendingCut(Base base, ArchiveCut cut, List<LogPage.Replica> replicas) {
+        boolean isReachedBy(List<LogPosition> ends) {
+            return IntStream.range(0, ends.size())
+                    .allMatch(partition -> ends.get(partition).index()
+                            >= cut.boundsByPartition().get(partition).bindingIndex());
+        }
+    }
+
     private final VelocityClient client;
     private final BackupTarget target;
     private final ArchiveLog log;
     private final Options options;
     private final ClusterReader reader;
     private final BaseBackups bases;
+
+    /** Oldest first. Each object adds at most one and reduces the backlog, which the nodes' logs bound. */
+    private final ArrayDeque<PendingCut> pendingCuts = new ArrayDeque<>();
+
     private List<SchemaSource> schemas = List.of();
     private long schemaRevision;
     private @Nullable Cycle previousCycle;
@@ -86,7 +106,7 @@ public final class ArchiveFollower {
         this.target = target;
         this.options = options;
         log = new ArchiveLog(target.getStore());
-        reader = new ClusterReader(client);
+        reader = new ClusterReader(client, options.maxBufferedBytes);
         bases = new BaseBackups(client, target, options);
     }
 
@@ -157,13 +177,14 @@ public final class ArchiveFollower {
             options.reportProgress(gap.getMessage() + "; no later cut can be restored until a new base is complete");
             hasGap = true;
             previousCycle = null;
+            pendingCuts.clear();
             bases.restartAt(null, 0);
             return newest;
         } catch (VelocityException failure) {
             waitAfterFailure(failure);
             // The available partitions must not run out of log meanwhile.
             return reader.isFull() && !hasGap
-                    ? writeObject(newest, previous == null ? bases.findBase() : previous.base, null, null)
+                    ? writeObject(newest, previous == null ? bases.findBase() : previous.base)
                     : newest;
         }
         if (cycle.second.stream().anyMatch(replica -> replica.archiveId() != newest.archiveId())) {
@@ -174,9 +195,10 @@ public final class ArchiveFollower {
         if (!reader.isFull() && !isReportDue() && !(isAwaited && cycle.base != null)) {
             return newest;
         }
-        return previous == null
-                ? writeObject(newest, cycle.base, null, null)
-                : writeObject(newest, previous.base, findCut(previous, cycle), cycle);
+        if (previous != null && previous.base != null) {
+            pendingCuts.add(new PendingCut(previous.base, createCut(previous.base, previous, cycle), cycle.first));
+        }
+        return writeObject(newest, previous == null ? cycle.base : previous.base);
     }
 
     private void prepareCycle(ArchiveHeader newest) {
@@ -213,22 +235,14 @@ public final class ArchiveFollower {
         }
     }
 
-    /** Returns null if there is no base, or if a partition has not been read through the last barrier. */
-    private @Nullable ArchiveCut findCut(Cycle previous, Cycle cycle) {
-        List<LogPosition> ends = reader.listEnds();
-        List<BackupEntries.Bounds> bounds = IntStream.range(0, ends.size())
+    private ArchiveCut createCut(Base base, Cycle previous, Cycle cycle) {
+        List<BackupEntries.Bounds> bounds = IntStream.range(0, cycle.first.size())
                 .mapToObj(partition -> new BackupEntries.Bounds(
                         previous.first.get(partition).appliedIndex(),
                         previous.second.get(partition).appliedIndex(),
                         cycle.first.get(partition).appliedIndex(),
                         cycle.second.get(partition).appliedIndex()))
                 .toList();
-        if (previous.base == null
-                || IntStream.range(0, ends.size())
-                        .anyMatch(partition -> ends.get(partition).index()
-                                < bounds.get(partition).bindingIndex())) {
-            return null;
-        }
         return new ArchiveCut(
                 cycle.first.stream()
                         .mapToLong(LogPage.Replica::timeMillis)
@@ -236,14 +250,19 @@ public final class ArchiveFollower {
                         .orElseThrow(),
                 cycle.commandTimeMillis,
                 bounds,
-                schemaRevision > previous.base.schemaRevision() ? schemas : List.of());
+                schemaRevision > base.schemaRevision() ? schemas : List.of());
     }
 
-    private ArchiveHeader writeObject(
-            ArchiveHeader newest, @Nullable Base base, @Nullable ArchiveCut cut, @Nullable Cycle cycle)
-            throws InterruptedException {
+    /** The object has the newest pending cut whose entries have been read, or else only {@code currentBase}. */
+    private ArchiveHeader writeObject(ArchiveHeader newest, @Nullable Base currentBase) throws InterruptedException {
         Entries last = (Entries) newest.body();
         List<LogPosition> ends = reader.listEnds();
+        PendingCut reached = null;
+        while (!pendingCuts.isEmpty() && pendingCuts.getFirst().isReachedBy(ends)) {
+            reached = pendingCuts.remove();
+        }
+        ArchiveCut cut = reached == null ? null : reached.cut;
+        Base base = reached == null ? currentBase : reached.base;
         ArchiveHeader header =
                 newest.createNext(new Entries(last.clusterId(), last.resumesDecisions(), ends, base, cut));
         List<LogSection> sections = reader.takeSections();
@@ -251,7 +270,7 @@ public final class ArchiveFollower {
         lastReportNanos = reportsToAll ? MonotonicClock.nanoTime() : lastReportNanos;
         appendObject(header, sections);
         for (int partition = 0; partition < ends.size(); partition++) {
-            LogPage.Replica replica = cut == null || cycle == null ? null : cycle.first.get(partition);
+            LogPage.Replica replica = reached == null ? null : reached.replicas.get(partition);
             if (reportsToAll || (replica != null && replica.hasWaitingDecisions())) {
                 // The next report repairs the loss of this one.
                 reader.sendReportAsync(
@@ -264,7 +283,7 @@ public final class ArchiveFollower {
                                 cut == null ? 0 : cut.timeMillis()));
             }
         }
-        if (cut != null && isFailing) {
+        if (cut != null && pendingCuts.isEmpty() && isFailing) {
             isFailing = false;
             options.reportProgress("following: %s is restorable up to now".formatted(target));
         }

@@ -16,9 +16,6 @@ import java.util.stream.IntStream;
 
 /** Sends the requests of an archive to all partitions at once. */
 final class ClusterReader {
-    /** Bounds the memory of a follower that is behind, and the size of an object, apart from two pages per partition. */
-    private static final long MAX_BUFFERED_BYTES = 64L << 20;
-
     private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(5);
 
     /** What the partitions have logged about their archive, and their applied positions. */
@@ -27,11 +24,11 @@ final class ClusterReader {
     private final VelocityClient client;
     private final List<PartitionReader> readers;
 
-    ClusterReader(VelocityClient client) {
+    ClusterReader(VelocityClient client, long maxBufferedBytes) {
         this.client = client;
         int partitionCount = client.getLayout().getPartitionCount();
         readers = IntStream.range(0, partitionCount)
-                .mapToObj(partition -> new PartitionReader(client, partition, MAX_BUFFERED_BYTES / partitionCount))
+                .mapToObj(partition -> new PartitionReader(client, partition, maxBufferedBytes / partitionCount))
                 .toList();
     }
 

@@ -5,7 +5,12 @@ import static com.nivaro.velocity.server.backup.PaymentTraffic.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.server.archive.ArchiveFollower;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.archive.ArchiveEnd;
 import com.nivaro.velocity.server.restore.RestoreSelection.Fencing;
@@ -46,6 +51,7 @@ final class ArchiveTest {
                 try (var follower = new RunningFollower(fixture.cluster, fixture.target)) {
                     follower.waitForCut();
                     follower.setStoreDown(true);
+                    waitUntil("the follower reports the store", () -> follower.messages.contains("retrying: the store is down"));
                     waitUntil("the status reports the lag", () -> isBehind(fixture.client));
                     traffic.waitForRefunds(100);
                     follower.setStoreDown(false);
@@ -161,6 +167,59 @@ final class ArchiveTest {
                 traffic.assertConsistent(client, requiredRefunds);
             }
         }
+    }
+
+    @Test
+    void writesCutsWhileTheFollowerStaysBehind() throws Exception {
+        try (var fixture = new ArchiveFixture(directory)) {
+            PaymentTraffic traffic;
+            Set<Integer> requiredRefunds;
+            // A barrier reads one page, and the log grows by more than two before each object.
+            try (var follower = new RunningFollower(
+                    fixture.cluster,
+                    fixture.target,
+                    backup -> new ArchiveFollower.Options(
+                            backup, Duration.ofHours(1), Duration.ofHours(1), Long.MAX_VALUE, 1024))) {
+                follower.waitForCut();
+                var hasStopped = new CompletableFuture<Boolean>();
+                var mayContinue = new CompletableFuture<Boolean>();
+                follower.setObjectListener(() -> {
+                    hasStopped.complete(true);
+                    mayContinue.join();
+                    appendLargeEvents(fixture.client);
+                });
+                traffic = new PaymentTraffic(fixture.client);
+                try (traffic) {
+                    long requiredMillis;
+                    try {
+                        waitUntil("the follower has stopped", hasStopped::isDone);
+                        requiredRefunds = traffic.waitForRefunds(100);
+                        requiredMillis = System.currentTimeMillis();
+                    } finally {
+                        mayContinue.complete(true);
+                    }
+                    follower.waitForCutAfter(requiredMillis);
+                }
+            }
+            fixture.cluster.stopAllNodes();
+
+            try (InProcessCluster restored = fixture.restoreCluster(null, Fencing.ALWAYS);
+                    VelocityClient client = restored.connectClient()) {
+                traffic.assertConsistent(client, requiredRefunds);
+            }
+        }
+    }
+
+    /** Adds about 1 MiB to the log of one partition. */
+    private static void appendLargeEvents(VelocityClient client) {
+        Stream.generate(() -> Event.withId(UUID.randomUUID().toString().repeat(3) + "x".repeat(140))
+                        .with("card", "large")
+                        .with("merchant", UUID.randomUUID() + "m".repeat(210))
+                        .with("amount", 1))
+                .limit(2_000)
+                .map(event -> client.appendAsync(STREAM, event).exceptionally(_ -> null))
+                .toList()
+                .forEach(CompletableFuture::join);
     }
 
     private static boolean isBehind(VelocityClient client) {

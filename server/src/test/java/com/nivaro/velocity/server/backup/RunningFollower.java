@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** An {@link ArchiveFollower} on a thread, whose directory a test can make unreachable. */
 final class RunningFollower implements AutoCloseable {
@@ -29,6 +30,7 @@ final class RunningFollower implements AutoCloseable {
     private final CompletableFuture<Exception> failure = new CompletableFuture<>();
     private final Thread thread;
     private volatile boolean isStoreDown;
+    private volatile Runnable objectListener = () -> {};
 
     RunningFollower(InProcessCluster cluster, Path target) {
         this(cluster, target, Duration.ofSeconds(3));
@@ -39,10 +41,14 @@ final class RunningFollower implements AutoCloseable {
     }
 
     RunningFollower(InProcessCluster cluster, Path target, Duration retention, Duration maxLag, long maxLogBytes) {
+        this(cluster, target, backup -> new ArchiveFollower.Options(backup, retention, maxLag, maxLogBytes));
+    }
+
+    RunningFollower(
+            InProcessCluster cluster, Path target, Function<BackupRun.Options, ArchiveFollower.Options> createOptions) {
         log = new ArchiveLog(new DirectoryStore(target));
         client = cluster.connectClient();
-        var options = new ArchiveFollower.Options(
-                new BackupRun.Options(null, 1L << 40, messages::add), retention, maxLag, maxLogBytes);
+        ArchiveFollower.Options options = createOptions.apply(new BackupRun.Options(null, 1L << 40, messages::add));
         var follower = new ArchiveFollower(client, new BackupTarget(createUnreliableStore()), options);
         thread = Thread.ofPlatform().start(() -> {
             try {
@@ -57,14 +63,22 @@ final class RunningFollower implements AutoCloseable {
         isStoreDown = isDown;
     }
 
+    /** The follower runs {@code listener} before it writes an object of the log. */
+    void setObjectListener(Runnable listener) {
+        objectListener = listener;
+    }
+
     /** Returns the time of a cut that has every write acknowledged before this call. */
     long waitForCut() {
-        long nowMillis = System.currentTimeMillis();
+        return waitForCutAfter(System.currentTimeMillis());
+    }
+
+    long waitForCutAfter(long timeMillis) {
         InProcessCluster.waitUntil("the archive has a new cut", () -> {
             if (failure.isDone()) {
                 throw new AssertionError(messages.toString(), failure.join());
             }
-            return readCutMillis() > nowMillis;
+            return readCutMillis() > timeMillis;
         });
         return readCutMillis();
     }
@@ -96,6 +110,9 @@ final class RunningFollower implements AutoCloseable {
                 getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
                     if (isStoreDown && method.getExceptionTypes().length > 0) {
                         throw new ObjectStoreException("the store is down", null);
+                    }
+                    if (method.getName().equals("tryCreateObject") && ((String) arguments[0]).startsWith("log/")) {
+                        objectListener.run();
                     }
                     try {
                         return method.invoke(log.store(), arguments);
