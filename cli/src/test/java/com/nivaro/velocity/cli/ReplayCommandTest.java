@@ -119,6 +119,23 @@ class ReplayCommandTest {
     }
 
     @Test
+    void omitsOnlyTheRowsWithASumBeyond64Bits() throws IOException {
+        CommandResult result = replay("", "events.csv", """
+                id,time,card,amount
+                e1,2023-11-14T10:00:00Z,large,9223372036854775807
+                e2,2023-11-14T10:00:01Z,large,9223372036854775807
+                e3,2023-11-14T10:00:02Z,large,7
+                e4,2023-11-14T10:00:03Z,other,1
+                e5,2023-11-14T11:00:01Z,large,1
+                """);
+
+        assertThat(result.exitStatus()).isOne();
+        assertThat(result.output())
+                .startsWith("4 events (0 declined), 0 decisions, 0 changed outcomes, 0 duplicate, 1 rejected");
+        assertThat(readColumns("id", "card__spend")).containsExactly("e1 0", "e2 " + Long.MAX_VALUE, "e4 0", "e5 7");
+    }
+
+    @Test
     void readsItsOwnParquet() throws IOException {
         String events =
                 "id,time,card,merchant,amount,refunded\n007,%1$s,c,m,5,3\ne2,%1$s,c,m,2,\n".formatted(START_MILLIS);

@@ -199,8 +199,12 @@ public final class Replay implements AutoCloseable {
         TableFormat.Encoder chunk = format.beginChunk();
         for (ReplayRow row : rows) {
             if (row.isEvent() && row.isApplied()) {
-                columns.fillRow(row, output);
-                chunk.addRow(output);
+                try {
+                    columns.fillRow(row, output);
+                    chunk.addRow(output);
+                } catch (VelocityException overflow) {
+                    row.rejection = overflow;
+                }
             }
         }
         return new Result(
