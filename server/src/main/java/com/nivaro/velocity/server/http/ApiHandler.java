@@ -199,8 +199,8 @@ final class ApiHandler {
             if (includesKeys || options.featureSet() != null) {
                 access.authorizeInclude(caller, stream);
             }
-            if (append.hasRecordedOutcome()) {
-                access.authorizeRecordedOutcome(caller, stream);
+            if (append.loadsHistory()) {
+                access.authorizeHistoryLoad(caller, stream);
             }
         } catch (VelocityException refusal) {
             return CompletableFuture.failedFuture(refusal);

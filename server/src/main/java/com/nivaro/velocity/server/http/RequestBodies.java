@@ -21,8 +21,8 @@ final class RequestBodies {
     private static final int MAX_BATCH_SIZE = 10_000;
     private static final int MAX_INCLUDE_COUNT = 64;
 
-    /** An event and what its answer includes. */
-    record Append(Event event, List<String> include, boolean excludeCurrent, boolean hasRecordedOutcome) {
+    /** An event and what its answer includes. It {@code loadsHistory} with a recorded outcome or mutable values. */
+    record Append(Event event, List<String> include, boolean excludeCurrent, boolean loadsHistory) {
         /** Adds the event's own options to those of the query. */
         AppendOptions addOptions(AppendOptions options) {
             if (!include.isEmpty()) {
@@ -45,11 +45,11 @@ final class RequestBodies {
             case "time" -> json.readLong(name);
             case "fields", "parameters" -> json.readObject(name, json::readScalar);
             case "include" -> json.readArray(name, MAX_INCLUDE_COUNT, () -> json.readString("include[]"));
-            case "exclude_current" -> json.readBoolean(name);
+            case "exclude_current", "mutable_values" -> json.readBoolean(name);
             default ->
                 throw createUnknownMemberError(
                         name,
-                        "id, time, fields, include, exclude_current, decision, parameters, outcome, reason, decision_id");
+                        "id, time, fields, include, exclude_current, decision, parameters, outcome, reason, decision_id, mutable_values");
         });
         Event event = Event.withId(getString(members, "id"));
         if (members.get("time") instanceof Long time) {
@@ -64,13 +64,17 @@ final class RequestBodies {
                 default -> event.with(name, (String) field.getValue());
             };
         }
+        boolean hasMutableValues = members.get("mutable_values") instanceof Boolean flag && flag;
+        if (hasMutableValues) {
+            event = event.withMutableValues();
+        }
         return new Append(
                 addRecordedOutcome(addDecision(event, members), members),
                 members.get("include") instanceof List<?> names
                         ? names.stream().map(String.class::cast).toList()
                         : List.of(),
                 members.get("exclude_current") instanceof Boolean flag && flag,
-                members.get("outcome") != null);
+                hasMutableValues || members.get("outcome") != null);
     }
 
     static KeyRead readKeyRead(StrictJsonReader json) {

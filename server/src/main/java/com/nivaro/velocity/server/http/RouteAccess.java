@@ -81,11 +81,11 @@ final class RouteAccess {
         security.requireAccess(caller, Access.READ_STREAM, stream, describeOperation(Route.APPEND));
     }
 
-    /** A recorded outcome bypasses the conditions of a decision. */
-    void authorizeRecordedOutcome(Caller caller, String stream) {
+    /** A recorded outcome and mutable values bypass the conditions of decisions. */
+    void authorizeHistoryLoad(Caller caller, String stream) {
         String operation = describeOperation(Route.APPEND);
         security.requireAccess(caller, Access.ADMINISTER_CLUSTER, Principal.ALL_STREAMS, operation);
-        security.recordAdminAction(caller, operation, "recorded outcome in stream=" + stream);
+        security.recordAdminAction(caller, operation, "recorded outcome or mutable values in stream=" + stream);
     }
 
     private static String describeOperation(@Nullable Route route) {

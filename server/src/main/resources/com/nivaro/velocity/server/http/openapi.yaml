@@ -457,6 +457,7 @@ components:
         outcome: {enum: [approved, declined], description: "The recorded outcome of the decision, whose conditions are then skipped. Needs `admin` on `*`."}
         reason: {type: string, description: Of a recorded decline.}
         decision_id: {type: string, description: "Required with `outcome`: the id of the original outcome, or `none` if the cluster has never decided the event."}
+        mutable_values: {type: boolean, description: "Lets `fields` have mutable fields. Needs `admin` on `*`, and `outcome` beside a `decision`."}
       additionalProperties: false
       examples:
         - {id: e1, fields: {card: "4000", merchant: m1, amount: 1250}}

@@ -1,12 +1,14 @@
 package com.nivaro.velocity.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.nivaro.velocity.client.Credential;
 import com.nivaro.velocity.client.Event;
+import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
@@ -30,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** An append with a recorded outcome, from clients that have no hash key and through HTTP. */
 class RecordedOutcomeApiTest {
     private static final String STREAM = "charges";
+    private static final int MAX_ATTEMPT_COUNT = 20;
     private static final String SCHEMA = """
             streams:
               charges:
@@ -74,7 +77,7 @@ class RecordedOutcomeApiTest {
         try (VelocityClient allowed = connectClient(admin);
                 VelocityClient refused = connectClient(streamAdmin)) {
             Event approval = createCharge("a", 500).withRecordedApproval(null);
-            assertThatThrownBy(() -> refused.append(STREAM, approval))
+            assertThat(getRefusal(refused, approval))
                     .hasFieldOrPropertyWithValue("code", ErrorCode.FORBIDDEN);
             assertThat(allowed.append(STREAM, approval).decision())
                     .extracting("approved", "replayed")
@@ -101,7 +104,7 @@ class RecordedOutcomeApiTest {
             sendCharge(admin, "d", original).requireOk();
             sendCharge(admin, "e", original).requireProblem(400, "invalid_input", "would not get decision_id");
             sendCharge(admin, "e", "'outcome':'approved'").requireProblem(400, "invalid_input", "decision_id");
-            assertThatThrownBy(() -> allowed.append(STREAM, createCharge("e", 5).withRecordedApproval(decisionId)))
+            assertThat(getRefusal(allowed, createCharge("e", 5).withRecordedApproval(decisionId)))
                     .hasMessageContaining("would not get decision_id");
             assertThat(refused.append(STREAM, createCharge("c", 5)).decision())
                     .extracting("reason", "replayed")
@@ -110,12 +113,32 @@ class RecordedOutcomeApiTest {
     }
 
     @Test
+    void storesMutableValuesOnlyForAnAdministratorOfTheCluster() throws IOException {
+        cluster.startAllNodes();
+        String event = "{'id':'a','fields':{'card':'4000','amount':5,'declined':true},%s}";
+        String approval = "'decision':'authorize','outcome':'approved','decision_id':'none'";
+
+        sendEvent(streamAdmin, event.formatted("'mutable_values':true")).requireProblem(403, "forbidden", "admin");
+        sendEvent(admin, event.formatted("'mutable_values':false," + approval))
+                .requireProblem(400, "invalid_input", "only a decision can set it");
+        sendEvent(admin, event.formatted("'mutable_values':true,'decision':'authorize'"))
+                .requireProblem(400, "invalid_input", "needs a recorded outcome");
+        sendEvent(admin, event.formatted("'mutable_values':true," + approval)).requireOk();
+
+        try (VelocityClient client = connectClient(admin)) {
+            assertThat(client.readEvent(STREAM, "4000", "a", ReadOptions.DEFAULTS)
+                            .event()
+                            .fields())
+                    .containsEntry("declined", true);
+        }
+    }
+
+    @Test
     void refusesTheAppendBeforeItsFeatureLevel() throws IOException {
         InProcessCluster.NODE_IDS.forEach(nodeId -> cluster.setSupportedLevels(nodeId, new FeatureRange(2, 2)));
         cluster.startAllNodes();
         try (VelocityClient client = connectClient(admin)) {
-            assertThatThrownBy(
-                            () -> client.append(STREAM, createCharge("a", 500).withRecordedApproval(null)))
+            assertThat(getRefusal(client, createCharge("a", 500).withRecordedApproval(null)))
                     .hasFieldOrPropertyWithValue("code", ErrorCode.INCOMPATIBLE)
                     .hasMessageContaining("upgrade finalize");
             assertThat(client.append(STREAM, createCharge("a", 500)).decision())
@@ -132,20 +155,38 @@ class RecordedOutcomeApiTest {
         }
     }
 
+    /** Repeats an append whose outcome is unknown, as it is if one of two attempts is refused before the other. */
+    private static VelocityException getRefusal(VelocityClient client, Event event) {
+        for (int attemptCount = 1; ; attemptCount++) {
+            VelocityException refusal = catchThrowableOfType(VelocityException.class, () -> client.append(STREAM, event));
+            assertThat(refusal).isNotNull();
+            if (refusal.getCode() != ErrorCode.OUTCOME_UNKNOWN || attemptCount == MAX_ATTEMPT_COUNT) {
+                return refusal;
+            }
+        }
+    }
+
     private static Event createCharge(String id, long amount) {
         return Event.withId(id).with("card", "4000").with("amount", amount).withDecision("authorize");
     }
 
     private RawHttpConnection.Response sendCharge(Credential credential, String id, String members) throws IOException {
-        String body =
-                "{'id':'%s','fields':{'card':'4000','amount':5},'decision':'authorize',%s}".formatted(id, members);
+        return sendEvent(credential, "{'id':'%s','fields':{'card':'4000','amount':5},'decision':'authorize',%s}".formatted(id, members));
+    }
+
+    private RawHttpConnection.Response sendEvent(Credential credential, String body) throws IOException {
         try (RawHttpConnection http = new RawHttpConnection(cluster.getHttpPort(1))) {
+            for (int attemptCount = 1; ; attemptCount++) {
             http.send(RawHttpConnection.formatRequest(
                     "POST",
                     "/v1/streams/charges/events?timeout_ms=60000",
                     body,
                     "Authorization: Bearer " + credential.getSecret()));
-            return http.readResponse();
+            RawHttpConnection.Response response = http.readResponse();
+            if (response.status() != ErrorCode.OUTCOME_UNKNOWN.getHttpStatus() || attemptCount == MAX_ATTEMPT_COUNT) {
+                return response;
+            }
+            }
         }
     }
 
