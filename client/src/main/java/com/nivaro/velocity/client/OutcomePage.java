@@ -10,4 +10,9 @@ import java.util.List;
  * @param expiredCount how many outcomes of guarded appends {@code cursor} has passed because they expired unread; 0 after
  *     an earlier cursor, unless the read had {@link ReadOptions#withExpiredSkipped}
  */
-public record OutcomePage(List<DecisionResult> outcomes, String cursor, long expiredCount) {}
+public record OutcomePage(List<DecisionResult> outcomes, String cursor, long expiredCount) {
+    /** Creates a page that has passed no expired outcome. */
+    public OutcomePage(List<DecisionResult> outcomes, String cursor) {
+        this(outcomes, cursor, 0);
+    }
+}

@@ -45,6 +45,17 @@ public record ReadOptions(
         maxStalenessMillis = Math.min(maxStalenessMillis, UNLIMITED_STALENESS_MILLIS);
     }
 
+    /** Creates options that pass no expired outcome. */
+    public ReadOptions(
+            long maxStalenessMillis,
+            @Nullable Token minPosition,
+            boolean listSources,
+            @Nullable Duration timeout,
+            int pinnedNodeId,
+            boolean allowPartial) {
+        this(maxStalenessMillis, minPosition, listSources, timeout, pinnedNodeId, allowPartial, false);
+    }
+
     /** Creates options that need every source. */
     public ReadOptions(
             long maxStalenessMillis,
