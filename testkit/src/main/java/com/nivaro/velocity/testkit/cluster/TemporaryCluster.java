@@ -52,7 +52,9 @@ public final class TemporaryCluster implements AutoCloseable {
     public Path copyLogs() throws IOException {
         Path logDirectory = Files.createDirectories(Path.of(cluster.getDirectory() + "-logs"));
         for (LocalNode node : cluster.getNodes()) {
+            if (Files.exists(node.getLogFile())) {
             Files.copy(node.getLogFile(), logDirectory.resolve("node-%s.log".formatted(node.id())));
+            }
         }
         return logDirectory;
     }

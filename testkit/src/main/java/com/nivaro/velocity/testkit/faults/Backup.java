@@ -86,7 +86,8 @@ final class Backup implements Operation {
         try (TemporaryCluster temporary = new TemporaryCluster(
                 Objects.requireNonNull(source.getDirectory().getParent()))) {
             LocalCluster restored = temporary.getCluster();
-            runCommand(
+            try {
+                runCommand(
                     "restore",
                     "--directory",
                     restored.getDirectory(),
@@ -97,9 +98,11 @@ final class Backup implements Operation {
                     "--secret-file",
                     source.getDirectory().resolve(SECRET_FILE_NAME),
                     backupDirectory);
-            try {
                 return "restored to %s nodes, %s".formatted(nodeCount, auditRestoredCluster(restored, cut));
             } catch (IllegalStateException failure) {
+                if (!restored.isCreated()) {
+                    throw failure;
+                }
                 throw new IllegalStateException(
                         "on the restored cluster, whose logs are in %s: %s"
                                 .formatted(temporary.copyLogs(), failure.getMessage()),
