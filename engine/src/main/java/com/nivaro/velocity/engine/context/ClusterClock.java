@@ -176,7 +176,8 @@ public final class ClusterClock {
         knownNanos = nowNanos;
         isDisputed = rejectsJump || rejectsStep || !isSupported;
         timeMillis = rejectsJump ? lowest : rejectsStep ? second - stepMillis : second;
-        // A rejected step may be the correction of one slow clock, whose former time would make the others seem to jump.
+        // A rejected step may be the correction of one slow clock, whose former time would make the others seem to
+        // jump.
         if (rejectsJump || (isSupported && !rejectsStep)) {
             continuousOffsetMillis = timeMillis - nowNanos / 1_000_000;
         }

@@ -153,13 +153,7 @@ class ClusterClockTest {
     private void addSample(int zoneIndex, long errorMillis, Report step) {
         clock.addSample(
                 zoneIndex,
-                new Sample(
-                        ++requestNumber,
-                        readClocks(),
-                        readClocks(),
-                        trueMillis + errorMillis,
-                        false,
-                        step));
+                new Sample(++requestNumber, readClocks(), readClocks(), trueMillis + errorMillis, false, step));
         advanceMillis(0);
     }
 

@@ -130,8 +130,10 @@ public final class FeatureColumns {
                 row.setText(column, isHash(aggregate) ? new String(hashPrefix, StandardCharsets.UTF_8) + text : text);
             case AggregateValues.LowerBound bound -> row.setNumber(column, bound.value());
             case BigInteger _ ->
-                throw new VelocityException(ErrorCode.INVALID_INPUT, "%s exceeds the 64 bits of its column"
-                        .formatted(columns.get(column).name()));
+                throw new VelocityException(
+                        ErrorCode.INVALID_INPUT,
+                        "%s exceeds the 64 bits of its column"
+                                .formatted(columns.get(column).name()));
             case Object other ->
                 throw new IllegalStateException(
                         "%s has the value %s".formatted(columns.get(column).name(), other));

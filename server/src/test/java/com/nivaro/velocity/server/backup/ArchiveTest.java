@@ -7,12 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.VelocityClient;
-import com.nivaro.velocity.server.archive.ArchiveFollower;
-import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.archive.ArchiveEnd;
+import com.nivaro.velocity.server.archive.ArchiveFollower;
 import com.nivaro.velocity.server.restore.RestoreSelection.Fencing;
 import com.nivaro.velocity.server.restore.StoredBackups;
 import com.nivaro.velocity.storage.archive.ArchiveHeader;
@@ -25,6 +22,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Locale;
 import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,7 +51,9 @@ final class ArchiveTest {
                 try (var follower = new RunningFollower(fixture.cluster, fixture.target)) {
                     follower.waitForCut();
                     follower.setStoreDown(true);
-                    waitUntil("the follower reports the store", () -> follower.messages.contains("retrying: the store is down"));
+                    waitUntil(
+                            "the follower reports the store",
+                            () -> follower.messages.contains("retrying: the store is down"));
                     waitUntil("the status reports the lag", () -> isBehind(fixture.client));
                     traffic.waitForRefunds(100);
                     follower.setStoreDown(false);

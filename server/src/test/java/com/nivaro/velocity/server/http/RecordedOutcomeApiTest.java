@@ -77,8 +77,7 @@ class RecordedOutcomeApiTest {
         try (VelocityClient allowed = connectClient(admin);
                 VelocityClient refused = connectClient(streamAdmin)) {
             Event approval = createCharge("a", 500).withRecordedApproval(null);
-            assertThat(getRefusal(refused, approval))
-                    .hasFieldOrPropertyWithValue("code", ErrorCode.FORBIDDEN);
+            assertThat(getRefusal(refused, approval)).hasFieldOrPropertyWithValue("code", ErrorCode.FORBIDDEN);
             assertThat(allowed.append(STREAM, approval).decision())
                     .extracting("approved", "replayed")
                     .containsExactly(true, false);
@@ -158,7 +157,8 @@ class RecordedOutcomeApiTest {
     /** Repeats an append whose outcome is unknown, as it is if one of two attempts is refused before the other. */
     private static VelocityException getRefusal(VelocityClient client, Event event) {
         for (int attemptCount = 1; ; attemptCount++) {
-            VelocityException refusal = catchThrowableOfType(VelocityException.class, () -> client.append(STREAM, event));
+            VelocityException refusal =
+                    catchThrowableOfType(VelocityException.class, () -> client.append(STREAM, event));
             assertThat(refusal).isNotNull();
             if (refusal.getCode() != ErrorCode.OUTCOME_UNKNOWN || attemptCount == MAX_ATTEMPT_COUNT) {
                 return refusal;
@@ -171,21 +171,24 @@ class RecordedOutcomeApiTest {
     }
 
     private RawHttpConnection.Response sendCharge(Credential credential, String id, String members) throws IOException {
-        return sendEvent(credential, "{'id':'%s','fields':{'card':'4000','amount':5},'decision':'authorize',%s}".formatted(id, members));
+        return sendEvent(
+                credential,
+                "{'id':'%s','fields':{'card':'4000','amount':5},'decision':'authorize',%s}".formatted(id, members));
     }
 
     private RawHttpConnection.Response sendEvent(Credential credential, String body) throws IOException {
         try (RawHttpConnection http = new RawHttpConnection(cluster.getHttpPort(1))) {
             for (int attemptCount = 1; ; attemptCount++) {
-            http.send(RawHttpConnection.formatRequest(
-                    "POST",
-                    "/v1/streams/charges/events?timeout_ms=60000",
-                    body,
-                    "Authorization: Bearer " + credential.getSecret()));
-            RawHttpConnection.Response response = http.readResponse();
-            if (response.status() != ErrorCode.OUTCOME_UNKNOWN.getHttpStatus() || attemptCount == MAX_ATTEMPT_COUNT) {
-                return response;
-            }
+                http.send(RawHttpConnection.formatRequest(
+                        "POST",
+                        "/v1/streams/charges/events?timeout_ms=60000",
+                        body,
+                        "Authorization: Bearer " + credential.getSecret()));
+                RawHttpConnection.Response response = http.readResponse();
+                if (response.status() != ErrorCode.OUTCOME_UNKNOWN.getHttpStatus()
+                        || attemptCount == MAX_ATTEMPT_COUNT) {
+                    return response;
+                }
             }
         }
     }

@@ -53,7 +53,7 @@ public final class TemporaryCluster implements AutoCloseable {
         Path logDirectory = Files.createDirectories(Path.of(cluster.getDirectory() + "-logs"));
         for (LocalNode node : cluster.getNodes()) {
             if (Files.exists(node.getLogFile())) {
-            Files.copy(node.getLogFile(), logDirectory.resolve("node-%s.log".formatted(node.id())));
+                Files.copy(node.getLogFile(), logDirectory.resolve("node-%s.log".formatted(node.id())));
             }
         }
         return logDirectory;

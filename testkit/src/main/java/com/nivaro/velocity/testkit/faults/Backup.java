@@ -88,16 +88,16 @@ final class Backup implements Operation {
             LocalCluster restored = temporary.getCluster();
             try {
                 runCommand(
-                    "restore",
-                    "--directory",
-                    restored.getDirectory(),
-                    "--nodes",
-                    nodeCount,
-                    "--shards",
-                    1,
-                    "--secret-file",
-                    source.getDirectory().resolve(SECRET_FILE_NAME),
-                    backupDirectory);
+                        "restore",
+                        "--directory",
+                        restored.getDirectory(),
+                        "--nodes",
+                        nodeCount,
+                        "--shards",
+                        1,
+                        "--secret-file",
+                        source.getDirectory().resolve(SECRET_FILE_NAME),
+                        backupDirectory);
                 return "restored to %s nodes, %s".formatted(nodeCount, auditRestoredCluster(restored, cut));
             } catch (IllegalStateException failure) {
                 if (!restored.isCreated()) {
