@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor;
 
+import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.aggregate.AggregateMemory;
 import com.nivaro.velocity.processor.aggregate.RecentValues;
 import com.nivaro.velocity.processor.aggregate.WindowInputLog;
@@ -295,6 +296,10 @@ public final class PartitionState implements AutoCloseable {
 
     public long getTrimmedSequence(int destination) {
         return components.outbox().getTrimmedSequence(destination);
+    }
+
+    public Tombstones getTombstones() {
+        return components.erasures().getTombstones();
     }
 
     public ArchiveProgress getArchive() {

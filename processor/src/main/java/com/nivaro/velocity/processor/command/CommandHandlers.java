@@ -67,6 +67,7 @@ public final class CommandHandlers {
             case REPLAY_OUTCOME -> requests::applyReplayedOutcome;
             case FENCE_DECISIONS -> fromEffect(_ -> progress.getFences().applyFence());
 
+            case ERASE -> requests::applyErasure;
             case DELIVER_RUNS -> fromFirstPass(deltas::scheduleRuns);
             case SKIP_DELTAS -> fromFirstPass(deltas::applySkip);
             case MARK_INEXACT -> fromEffect(_ -> components.inbox().applyInexactCommand(progress.getLogTime()));

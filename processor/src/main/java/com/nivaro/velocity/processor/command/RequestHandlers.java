@@ -1,5 +1,7 @@
 package com.nivaro.velocity.processor.command;
 
+import com.nivaro.velocity.processor.state.ApplyProgress;
+import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.processor.aggregate.WindowOperation;
 import com.nivaro.velocity.processor.apply.AnswerSink;
 import com.nivaro.velocity.processor.apply.HeldAnswers;
@@ -101,6 +103,14 @@ record RequestHandlers(PartitionComponents components, StreamAppliers streams, H
                 body.readBytes(body.getRemaining()),
                 true,
                 components.progress().getLogTime());
+    }
+
+    /** Answers with the position, and with whether other partitions can hold the key and so need the tombstone. */
+    void applyErasure(ByteReader body, @Nullable AnswerSink sink) {
+        Tombstone tombstone = Tombstone.read(body);
+        ApplyProgress progress = components.progress();
+        components.erasures().addTombstone(tombstone, progress.getOffset(), progress.getLogTime());
+        AnswerSink.writeEmptyAnswer(sink);
     }
 
     private void putRecord(ByteReader body) {

@@ -148,6 +148,9 @@ public enum CommandType {
     /** From feature level 3, after {@link #RESTORE}: the {@code i64} id of the fenced archive, and the {@code var} number of the fence. */
     FENCED_RESTORE(81, Offset.NEXT, END_WRITES),
 
+    /** From feature level 3: the {@code Tombstone} of a primary key. A repetition has no effect. */
+    ERASE(90, Offset.NEXT, END_WRITES),
+
     /** Answers with its position and the partition's timelines. The body is empty. */
     MARK_HISTORY(45, Offset.NEXT, END_WRITES),
 

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.format;
 
+import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -78,10 +79,7 @@ public final class DecisionBody extends DecisionRequestBody {
 
     /** Returns what a binding fixes: the SHA-256 of the {@code var} stream and the {@code text} primary key. */
     public byte[] computeFingerprint() {
-        return Hashes.computeSha256(new ByteWriter()
-                .writeVarLong(streamId())
-                .writeBytes(array(), keyOffset(), keyLength())
-                .toByteArray());
+        return Tombstone.computeDigest(streamId(), array(), keyOffset(), keyLength());
     }
 
     /**

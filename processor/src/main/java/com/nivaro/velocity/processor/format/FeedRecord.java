@@ -37,6 +37,17 @@ public final class FeedRecord {
         return event == null ? null : event.findOutcome(streamName, eventKey);
     }
 
+    /** Returns the record key of the event whose guard has this feed record, or null for any other value. */
+    static byte @Nullable [] findEventKey(byte[] value) {
+        return value.length > 0 && value[0] == EVENT_VERSION
+                ? new ByteReader(value, 1, value.length - 1).readSizedBytes()
+                : null;
+    }
+
+    static boolean isSpan(byte[] value) {
+        return value.length > 0 && value[0] == SPAN_VERSION;
+    }
+
     /** Returns the key of the span that contains outcome {@code index}: a feed key with a negative number. */
     public static byte[] createSpanKey(int streamId, int level, long index) {
         return RecordKeys.createFeedKey(streamId, ~(index >>> level << 6 | level));

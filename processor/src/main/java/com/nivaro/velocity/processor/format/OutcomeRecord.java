@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.format;
 
+import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -14,7 +15,31 @@ public final class OutcomeRecord {
     private static final int VERSION = 2;
     private static final int VERSION_WITH_SENT_BODY = 3;
 
+    /** The {@link Tombstone} of the primary key follows. Versions 4 to 6 are those of {@link FeedRecord}. */
+    private static final int ERASED_VERSION = 7;
+
     private OutcomeRecord() {}
+
+    /** Returns what remains of an outcome record after the erasure of its primary key. */
+    public static byte[] encodeErasedValue(byte[] value) {
+        DecisionBody body = getSentBody(value);
+        return Tombstone.create(body.streamId(), body.array(), body.keyOffset(), body.keyLength())
+                .write(new ByteWriter().writeByte(ERASED_VERSION))
+                .toByteArray();
+    }
+
+    /** Returns whether the value is one of {@link #encodeErasedValue}, which only {@link #getTombstone} can read. */
+    public static boolean isErased(byte[] value) {
+        return value.length > 0 && value[0] == ERASED_VERSION;
+    }
+
+    public static Tombstone getTombstone(byte[] erasedValue) {
+        return Tombstone.read(new ByteReader(erasedValue, 1, erasedValue.length - 1));
+    }
+
+    static DecisionBody getSentBody(byte[] value) {
+        return DecisionBody.decode(readSentBody(value));
+    }
 
     /** Returns the value for the decision of {@code body}, which was made at a position and a log time. */
     public static byte[] encodeValue(

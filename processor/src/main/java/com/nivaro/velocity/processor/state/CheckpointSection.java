@@ -36,6 +36,10 @@ public record CheckpointSection(
                     (components, section) -> components.archivedDecisions().writeCheckpoint(section),
                     (components, section) -> components.archivedDecisions().restoreCheckpoint(section)),
             new CheckpointSection(
+                    40,
+                    (components, section) -> components.erasures().writeCheckpoint(section),
+                    (components, section) -> components.erasures().restoreCheckpoint(section)),
+            new CheckpointSection(
                     3,
                     (components, section) -> components.windows().getSnapshots().writeCheckpoint(section),
                     (components, section) -> components.windows().getSnapshots().restoreCheckpoint(section)));

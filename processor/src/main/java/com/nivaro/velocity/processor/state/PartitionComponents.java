@@ -22,6 +22,7 @@ public record PartitionComponents(
         RestoreGuard restoreGuard,
         ArchiveProgress archive,
         ArchivedDecisions archivedDecisions,
+        Erasures erasures,
         PartitionLineage lineage)
         implements AutoCloseable {
 
@@ -51,6 +52,7 @@ public record PartitionComponents(
                 new RestoreGuard(),
                 new ArchiveProgress(),
                 new ArchivedDecisions(),
+                new Erasures(),
                 lineage);
     }
 

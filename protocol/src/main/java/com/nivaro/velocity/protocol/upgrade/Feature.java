@@ -41,6 +41,9 @@ public enum Feature {
 
     /** Replicas serve their logs to an archive, and partitions log its progress. */
     ARCHIVE(3),
+
+    /** An operator can erase a primary key, and partitions remove its data from their files. */
+    ERASURE(3),
     ;
 
     private final int level;

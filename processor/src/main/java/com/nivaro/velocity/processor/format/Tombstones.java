@@ -1,0 +1,144 @@
+package com.nivaro.velocity.processor.format;
+
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.Tombstone;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The erased primary keys that a partition knows, in the order of their erasure. Immutable, so any thread may use it.
+ * A key that is not erased costs its CRC and one bit of a filter.
+ */
+public final class Tombstones {
+    public static final Tombstones EMPTY = new Tombstones(List.of());
+
+    private static final int FILTER_BITS_PER_ENTRY = 64;
+
+    /** A tombstone with the offset and the log time of its command. */
+    public record Entry(Tombstone tombstone, long offset, long logTime) {}
+
+    private final List<Entry> entries;
+
+    /** Sorted. The upper half of each is a key hash, and the lower half the index of its entry. */
+    private final long[] index;
+
+    /** The number of bits is a power of two. */
+    private final long[] filter;
+
+    public Tombstones(List<Entry> entries) {
+        this.entries = List.copyOf(entries);
+        index = new long[entries.size()];
+        filter = new long[2 * Integer.highestOneBit(Math.max(1, entries.size())) * FILTER_BITS_PER_ENTRY / Long.SIZE];
+        for (int entryIndex = 0; entryIndex < index.length; entryIndex++) {
+            int keyHash = this.entries.get(entryIndex).tombstone().keyHash();
+            index[entryIndex] = (long) keyHash << Integer.SIZE | entryIndex;
+            filter[getFilterIndex(keyHash)] |= 1L << keyHash;
+        }
+        Arrays.sort(index);
+    }
+
+    public static Tombstones read(ByteReader reader) {
+        return new Tombstones(
+                reader.readList(entry -> new Entry(Tombstone.read(entry), entry.readCounter(), entry.readCounter())));
+    }
+
+    public void write(ByteWriter writer) {
+        writer.writeList(
+                entries,
+                (entry, out) ->
+                        entry.tombstone().write(out).writeVarLong(entry.offset()).writeVarLong(entry.logTime()));
+    }
+
+    public Tombstones withEntry(Entry entry) {
+        List<Entry> extended = new ArrayList<>(entries);
+        extended.add(entry);
+        return new Tombstones(extended);
+    }
+
+    public boolean isEmpty() {
+        return index.length == 0;
+    }
+
+    public List<Entry> listEntries() {
+        return entries;
+    }
+
+    public boolean contains(Tombstone tombstone) {
+        for (int slot = findFirstSlot(tombstone.keyHash()); hasKeyHash(slot, tombstone.keyHash()); slot++) {
+            if (entries.get((int) index[slot]).tombstone().equals(tombstone)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether the {@code text} in a range of {@code array} is an erased primary key of the stream. */
+    public boolean containsKey(int streamId, byte[] array, int keyOffset, int keyLength) {
+        if (isEmpty()) {
+            return false;
+        }
+        int keyHash = (int) ClusterLayout.hashKey(array, keyOffset, keyLength);
+        return (filter[getFilterIndex(keyHash)] & 1L << keyHash) != 0
+                && hasKeyHash(findFirstSlot(keyHash), keyHash)
+                && contains(Tombstone.create(streamId, array, keyOffset, keyLength));
+    }
+
+    /** The same for the {@code text} that starts at {@code keyOffset}. */
+    public boolean containsKey(int streamId, byte[] array, int keyOffset) {
+        return !isEmpty() && containsKey(streamId, array, keyOffset, PackedText.findEnd(array, keyOffset) - keyOffset);
+    }
+
+    /** Returns whether the record key of an event, of its first answer or of key state has an erased primary key. */
+    public boolean containsKeyOf(byte[] recordKey) {
+        if (isEmpty()) {
+            return false;
+        }
+        ByteReader reader = new ByteReader(recordKey);
+        int streamId = RecordKeys.readStreamId(reader);
+        if (!RecordKeys.isStateKey(recordKey, 0)) {
+            PackedText.skip(reader);
+        }
+        return containsKey(streamId, recordKey, reader.getOffset());
+    }
+
+    /** Returns whether a record of any kind has data of an erased key. No binding, span or outbox block has. */
+    public boolean coversRecord(byte[] key, byte[] value) {
+        if (isEmpty()) {
+            return false;
+        }
+        if (RecordKeys.isEventKey(key) || RecordKeys.isAnswerKey(key) || RecordKeys.isStateKey(key, 0)) {
+            return containsKeyOf(key);
+        }
+        return (RecordKeys.isOutcomeKey(key) || RecordKeys.isFeedKey(key)) && coversOutcome(value);
+    }
+
+    /** Returns whether the value of an outcome record or of a feed record has data of an erased key. */
+    public boolean coversOutcome(byte[] value) {
+        if (isEmpty() || FeedRecord.isSpan(value) || OutcomeRecord.isErased(value)) {
+            return false;
+        }
+        byte[] eventKey = FeedRecord.findEventKey(value);
+        if (eventKey != null) {
+            return containsKeyOf(eventKey);
+        }
+        DecisionBody body = OutcomeRecord.getSentBody(value);
+        return containsKey(body.streamId(), body.array(), body.keyOffset(), body.keyLength());
+    }
+
+    private int getFilterIndex(int keyHash) {
+        return keyHash >>> 6 & (filter.length - 1);
+    }
+
+    private int findFirstSlot(int keyHash) {
+        int slot = Arrays.binarySearch(index, (long) keyHash << Integer.SIZE);
+        return slot < 0 ? ~slot : slot;
+    }
+
+    private boolean hasKeyHash(int slot, int keyHash) {
+        return slot < index.length && (int) (index[slot] >> Integer.SIZE) == keyHash;
+    }
+}

@@ -1,0 +1,34 @@
+package com.nivaro.velocity.processor.state;
+
+import com.nivaro.velocity.processor.format.Tombstones;
+import com.nivaro.velocity.protocol.Tombstone;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+
+/** The current {@link Tombstones} of a partition. An erasure is final: its key takes no further write. */
+public final class Erasures {
+    private Tombstones tombstones = Tombstones.EMPTY;
+
+    public Tombstones getTombstones() {
+        return tombstones;
+    }
+
+    /** Returns false if the key was erased already. */
+    public boolean addTombstone(Tombstone tombstone, long offset, long logTime) {
+        if (tombstones.contains(tombstone)) {
+            return false;
+        }
+        tombstones = tombstones.withEntry(new Tombstones.Entry(tombstone, offset, logTime));
+        return true;
+    }
+
+    void writeCheckpoint(ByteWriter section) {
+        if (!tombstones.isEmpty()) {
+            tombstones.write(section);
+        }
+    }
+
+    void restoreCheckpoint(ByteReader section) {
+        tombstones = Tombstones.read(section);
+    }
+}
