@@ -24,7 +24,7 @@ public record CallResults(int flags) {
                 switch (code) {
                     case OUTCOME_UNKNOWN -> UNKNOWN;
                     case IDENTITY_CONFLICT, EVENT_REJECTED -> REFUSED | CONFLICT;
-                    case OVERLOADED, NO_QUORUM -> REFUSED | POSSIBLY_BOUND;
+                    case OVERLOADED, NO_QUORUM, ERASED -> REFUSED | POSSIBLY_BOUND;
                     default -> REFUSED;
                 });
     }

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.cli;
 
+import com.nivaro.velocity.cli.data.EraseCommand;
 import com.nivaro.velocity.cli.admin.BackupCommand;
 import com.nivaro.velocity.cli.admin.CheckpointCommand;
 import com.nivaro.velocity.cli.admin.CredentialCommand;
@@ -44,6 +45,7 @@ import picocli.CommandLine.ScopeType;
             AppendCommand.class,
             GetCommand.class,
             ListCommand.class,
+ EraseCommand.class,
             DecideCommand.class,
             OutcomesCommand.class,
             ImportCommand.class,

@@ -36,7 +36,7 @@ final class CredentialCommandTest {
         assertThat(runCommand("credential create web *=read", "--file", file).getError())
                 .contains("exists already");
         assertThat(runCommand("credential create other *=write", "--file", file).getError())
-                .contains("append, read, decide, list, export, admin or hash_key");
+                .contains("append, read, decide, list, export, erase, admin or hash_key");
 
         runCommand("credential revoke web", "--file", file).getOutput();
         assertThat(runCommand("credential revoke web", "--file", file).getError())

@@ -138,7 +138,7 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
         if (expiredCount > 0 && !options.skipExpired()) {
             throw new VelocityException(
                     ErrorCode.OUTCOMES_EXPIRED,
-                    ("at least %s outcomes of guarded appends after the cursor have expired unread; to continue without"
+                    ("at least %s outcomes after the cursor have expired unread, or were erased; to continue without"
                                     + " them, read with skip_expired (--skip-expired, ReadOptions.withExpiredSkipped)")
                             .formatted(expiredCount));
         }

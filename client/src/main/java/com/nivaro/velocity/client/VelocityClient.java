@@ -1,5 +1,6 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.client.admin.BackupCalls;
 import com.nivaro.velocity.client.admin.MetadataCalls;
 import com.nivaro.velocity.client.admin.OperatorCalls;
@@ -136,6 +137,21 @@ public final class VelocityClient implements AutoCloseable {
 
     public EventPage listEvents(String stream, ListRequest request, ReadOptions options) {
         return waitFor(() -> listEventsAsync(stream, request, options));
+    }
+
+    /**
+     * Erases a primary key with its events, decisions, state and local keys. This is final: every later request for the key
+     * fails with {@code ERASED}. It needs the role {@code erase}, and is safe to repeat.
+     *
+     * @param timeout null for that of the client
+     * @return a token with which a bounded-stale read reflects the erasure
+     */
+    public CompletableFuture<Token> eraseAsync(String stream, String key, @Nullable Duration timeout) {
+        return calls.startCall("erase", timeout, call -> EraseCall.eraseKey(call, stream, key));
+    }
+
+    public Token erase(String stream, String key) {
+        return waitFor(() -> eraseAsync(stream, key, null));
     }
 
     /** Reads the state fields of a primary or local key. One that no decision has set has its default. */

@@ -128,7 +128,9 @@ public final class PartitionState implements AutoCloseable {
                 new RestoreAcceptance(components.restoreGuard().getUnrecordedLostSinceMillis());
             case REPORT_LOST_POSITION -> new LostPositionReport(body.readCounter());
             case REPORT_ARCHIVE -> new PreparedArchiveReport(ArchiveReport.read(body));
-            case MARK_HISTORY -> new EmptyWrite(CommandType.MARK_HISTORY);
+            case ERASE -> validator.prepareErasure(body);
+ case ADD_TOMBSTONE -> validator.prepareTombstone(body);
+case MARK_HISTORY -> new EmptyWrite(CommandType.MARK_HISTORY);
             default -> throw new MalformedDataException("frame type %s is not a write".formatted(type));
         };
     }

@@ -39,6 +39,9 @@ public enum ErrorCode {
     EVENT_REJECTED(54, 422, false),
     /** The decision needs the archive, which is absent or behind. Nothing was decided. */
     ARCHIVE_UNAVAILABLE(60, 503, true),
+    /** The primary key has been erased. An earlier attempt of a write may have taken effect, and no later one does. */
+    ERASED(61, 410, false),
+
     /** The Java client has been closed. No node sends it. */
     CLIENT_CLOSED(51, 503, false),
     /** The thread in a blocking call of the Java client was interrupted. No node sends it. */

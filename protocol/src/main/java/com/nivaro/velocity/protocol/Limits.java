@@ -17,5 +17,8 @@ public final class Limits {
     public static final long MAX_FUTURE_MILLIS = 10_000;
     public static final long MAX_TIMEOUT_MILLIS = 600_000;
 
+    /** The erased keys that one partition records. Each of its checkpoints has them all, in about 50 bytes each. */
+    public static final int MAX_TOMBSTONE_COUNT = 100_000;
+
     private Limits() {}
 }

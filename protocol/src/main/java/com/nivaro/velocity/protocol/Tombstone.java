@@ -6,7 +6,7 @@ import com.nivaro.velocity.protocol.codec.Hashes;
 import java.util.Arrays;
 
 /**
- * Identifies an erased primary key without containing it. It is the body of an {@code ERASE} request and of its command:
+ * Identifies an erased primary key without containing it. It is the body of the command {@code ERASE}:
  * {@code var} stream, {@code i32} key hash, and the 32 bytes of the digest.
  *
  * @param keyHash the {@link ClusterLayout#hashKey}, which selects the partition and the candidates of a comparison

@@ -56,7 +56,7 @@ public final class CredentialCommand {
                             arity = "1..*",
                             paramLabel = "STREAM=ROLE,...",
                             description =
-                                    "Roles are append, read, decide, list, export, admin and hash_key. The stream * means all.")
+                                    "Roles are append, read, decide, list, export, erase, admin and hash_key. The stream * means all.")
                     List<String> grants,
             @Mixin FileOptions options)
             throws IOException {

@@ -410,6 +410,11 @@ public final class ReadQueue {
             read.request.refuse(ErrorCode.POSITION_NOT_REACHED, "the replica has not reached the cursor");
             return;
         }
+        VelocityException readRefusal = historyRead.findRefusal(NO_RECORDS, state.getLogTime());
+        if (readRefusal != null) {
+            read.request.refuse(readRefusal);
+            return;
+        }
         if (runningQueryCount == EngineOptions.MAX_HISTORY_QUERY_COUNT || budget.isExhausted()) {
             blockRead(read, blockedReads);
             return;

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.engine.write;
 
+import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.engine.checkpoint.Checkpointer;
 import com.nivaro.velocity.engine.context.AcceptedLossTracker;
 import com.nivaro.velocity.engine.context.ClusterClock;
@@ -51,6 +52,7 @@ public final class Owner {
     private final LogBacklog logBacklog;
     private final SchemaUpdater schemaUpdater;
     private final Backfiller backfiller;
+    private final ErasureGuard erasureGuard;
     private final Consumer<PendingWrite> writeQueue = this::addWrite;
     /** The writes that wait for {@link #latchArrivals}. */
     private final List<PendingWrite> arrivals = new ArrayList<>();
@@ -88,6 +90,7 @@ public final class Owner {
         logBacklog = new LogBacklog(raft, nowNanos);
         schemaUpdater = new SchemaUpdater(context.schemas(), state, proposer);
         backfiller = new Backfiller(context, raft, state, storage, checkpointer);
+ erasureGuard = new ErasureGuard(state);
         // A pending version can wait for log time to advance, which a change of owner must not postpone.
         nextDigestNanos = state.getSchema().isPending()
                 ? nowNanos
@@ -209,7 +212,8 @@ public final class Owner {
     public void applyEntry(long index, long epoch, byte[] payload, int offset) {
         ProposedEntry entry = proposer.removeProposedEntry(index);
         state.applyEntry(epoch, payload, offset, entry.answers());
-        logBacklog.recordApplied(entry.weight());
+        erasureGuard.removeAppliedTombstones();
+logBacklog.recordApplied(entry.weight());
         completeWrites(entry.latches(), entry.weight(), entry.budgetBytes());
     }
 
@@ -240,7 +244,10 @@ public final class Owner {
         long supportedTime = clock.isDisputed() ? clock.getTimeMillis() : PreparedWrite.ANY_TIME;
         latchArrivals();
         for (PendingWrite write = lookups.pollCompleted(); write != null; write = lookups.pollCompleted()) {
-            if (!write.tryStartWork(nowNanos)) {
+            VelocityException erasure = erasureGuard.findRefusal(write.prepared);
+            if (erasure != null) {
+                refuseWrite(write, erasure.getCode(), String.valueOf(erasure.getMessage()));
+            } else if (!write.tryStartWork(nowNanos)) {
                 refuseWrite(write, ErrorCode.OVERLOADED, PendingWrite.TIMED_OUT);
             } else if (write.prepared.isFenced(fenceCount)
                     || (lossTracker.hasRecordedLossSince(write.request.startNanos())
@@ -261,6 +268,7 @@ public final class Owner {
             } else if (!tryQueueSuccessor(write)) {
                 fenceCount += write.prepared.addsFence() ? 1 : 0;
                 backfiller.observeWrite(write);
+ erasureGuard.observeWrite(write.prepared);
                 proposer.addWrite(write, nowNanos);
             }
         }

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.aggregate;
 
+import com.nivaro.velocity.processor.definition.AggregateDefinition;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.window.AggregateTable;
 import com.nivaro.velocity.processor.window.EntryCursor;
@@ -230,6 +231,16 @@ public final class ColumnStore implements AutoCloseable {
                 .map(column -> column.coverage)
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    /** Returns whether one of {@code aggregates} has the column of {@code coverage}, and one that was added at another time. */
+    public boolean isCombinedWithOtherEvents(Coverage coverage, List<AggregateDefinition> aggregates) {
+        return aggregates.stream().anyMatch(aggregate -> {
+            List<Integer> indexes = Column.listColumns(aggregate).stream().map(columns::indexOf).toList();
+            BitSet ownColumn = selectColumns(coverage::equals);
+            BitSet siblings = selectColumns(coverage::hasSameEvents);
+            return indexes.contains(ownColumn.nextSetBit(0)) && !indexes.stream().allMatch(index -> index >= 0 && siblings.get(index));
+        });
     }
 
     /** Returns the indexes of the added columns that match {@code condition}. */

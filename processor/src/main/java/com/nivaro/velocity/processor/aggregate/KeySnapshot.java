@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.aggregate;
 
+import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.processor.format.SizePrefix;
 import com.nivaro.velocity.processor.window.AggregateTable;
 import com.nivaro.velocity.processor.window.SnapshotCursor;
@@ -21,7 +22,13 @@ final class KeySnapshot {
     /** The work of such a chunk, in steps of one key. */
     private static final int STEPS_PER_RECORD_CHUNK = 16;
 
+    /** See {@link PartitionWindows#isErased}. */
+    interface ErasureTest {
+        boolean isErased(KeyWindows key, byte[] array, int valueOffset);
+    }
+
     private final KeyWindows windows;
+    private final ErasureTest erasureTest;
     private final RecordStore records;
     private final boolean copiesRecords;
     private final boolean isSecondary;
@@ -33,7 +40,8 @@ final class KeySnapshot {
     private SnapshotCursor tableCursor;
 
     /** Unless it {@code copiesRecords}, it writes their entries column by column, which every release can read. */
-    KeySnapshot(KeyWindows windows, boolean copiesRecords) {
+    KeySnapshot(KeyWindows windows, boolean copiesRecords, ErasureTest erasureTest) {
+ this.erasureTest = erasureTest;
         this.windows = windows;
         this.copiesRecords = copiesRecords;
         isSecondary = windows.getDefinition().isSecondary();
@@ -94,10 +102,29 @@ final class KeySnapshot {
     private void writeRecordChunk(long logTime, WindowInputLog inputLog, ByteWriter chunk) {
         int headerBytes = beginChunk(WindowInputLog.RECORDS_CHUNK, chunk).getSize();
         new RecordSnapshots(records).writeRecords(recordCursor, logTime, RECORD_CHUNK_BYTES, chunk);
+ removeErasedRecords(chunk, headerBytes);
         if (chunk.getSize() > headerBytes) {
             inputLog.addChunk(chunk, isSecondary, logTime + 1);
             inputLog.addReplayedBytes(chunk.getSize());
         }
+    }
+
+    private void removeErasedRecords(ByteWriter chunk, int headerBytes) {
+        byte[] array = chunk.getArray();
+        ByteReader reader = new ByteReader(array, headerBytes, chunk.getSize() - headerBytes);
+        int keptEnd = headerBytes;
+        while (reader.hasRemaining()) {
+            int start = reader.getOffset();
+            int keyOffset = reader.skipBytes(reader.readVarInt());
+            reader.skipBytes(reader.readVarInt());
+            if (!erasureTest.isErased(windows, array, keyOffset)) {
+                if (keptEnd != start) {
+                    System.arraycopy(array, start, array, keptEnd, reader.getOffset() - start);
+                }
+                keptEnd += reader.getOffset() - start;
+            }
+        }
+        chunk.truncate(keptEnd);
     }
 
     private void writeColumns(WindowKey key, long logTime, ByteWriter inputs) {
@@ -117,7 +144,8 @@ final class KeySnapshot {
 
     private void writeTableSlice(long logTime, ByteWriter input) {
         int prefixOffset = windows.beginInput(KeyWindows.KIND_SNAPSHOT, input);
-        if (tableCursor.writeSlice(tableIndex, logTime, input)) {
+        int keyOffset = input.getSize();
+ if (tableCursor.writeSlice(tableIndex, logTime, input) && !erasureTest.isErased(windows, input.getArray(), keyOffset)) {
             SizePrefix.endContent(input, prefixOffset);
         } else {
             input.clear();

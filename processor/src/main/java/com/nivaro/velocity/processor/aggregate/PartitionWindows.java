@@ -1,5 +1,7 @@
 package com.nivaro.velocity.processor.aggregate;
 
+import java.util.function.Supplier;
+import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.expression.Member;
@@ -78,6 +80,7 @@ public final class PartitionWindows implements AutoCloseable {
     private long fillCheckTime;
     private boolean hasFullTable;
     private boolean isTransient;
+    private Supplier<Tombstones> tombstoneSource = () -> Tombstones.EMPTY;
 
     /** {@code hasRecordFormats} returns whether the partition has applied a command of feature level 3. */
     public PartitionWindows(
@@ -92,7 +95,7 @@ public final class PartitionWindows implements AutoCloseable {
         this.hashSeed = hashSeed;
         this.inputLog = inputLog;
         recentValues = new RecentValues(inputLog);
-        snapshots = new WindowSnapshots(inputLog, hasRecordFormats);
+        snapshots = new WindowSnapshots(inputLog, hasRecordFormats, this::isErased);
         changeSchema(0, schema);
     }
 
@@ -145,6 +148,24 @@ public final class PartitionWindows implements AutoCloseable {
                         .mapToInt(layout -> Objects.requireNonNull(indexByWindows.get(layout)))
                         .toArray())
                 .toArray(int[][]::new);
+    }
+
+    public Tombstones getTombstones() {
+ return tombstoneSource.get();
+ }
+
+public void setTombstoneSource(Supplier<Tombstones> source) {
+        tombstoneSource = source;
+    }
+
+    /**
+     * Returns whether the value of {@code key} that starts at {@code valueOffset} has an erased primary key. Snapshots omit
+     * such a value, so replicas differ in its state, and nothing may read that.
+     */
+    public boolean isErased(KeyWindows key, byte[] array, int valueOffset) {
+        Tombstones tombstones = tombstoneSource.get();
+        KeyDefinition definition = key.getDefinition();
+        return !tombstones.isEmpty() && tombstones.coversValue(schema.getStreams().get(definition.streamId()), definition, array, valueOffset);
     }
 
     public WindowSnapshots getSnapshots() {

@@ -57,6 +57,10 @@ final class Probe {
         return new Probe(windowsIndex, column, key, newRange);
     }
 
+    boolean isErased(PartitionWindows windows) {
+        return key.length > 0 && windows.isErased(windows.getWindows(windowsIndex), key, 0);
+    }
+
     boolean hasValidIndexes(PartitionWindows windows) {
         return windowsIndex < windows.listCurrentWindows().size()
                 && (column < countColumns(windows) || (column == ALL_COLUMNS && windows.hasRecordFormats()));
@@ -89,7 +93,10 @@ final class Probe {
             hash.putLongs(columns.computeTimeChecksums(logTime));
             return;
         }
-        columns.loadResults(columns.wrapKey(key, 0, key.length), logTime);
+        if (isErased(windows)) {
+ return;
+ }
+columns.loadResults(columns.wrapKey(key, 0, key.length), logTime);
         for (int index = 0; index < columns.getColumns().size(); index++) {
             if (hasTextResult(columns, index)) {
                 ByteWriter text = columns.getTextResult(index);

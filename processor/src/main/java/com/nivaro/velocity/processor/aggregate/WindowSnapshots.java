@@ -49,6 +49,7 @@ public final class WindowSnapshots {
 
     private final WindowInputLog inputLog;
     private final BooleanSupplier hasRecordFormats;
+ private final KeySnapshot.ErasureTest erasureTest;
     private final ArrayDeque<KeySnapshot> pendingKeys = new ArrayDeque<>();
     private final ByteWriter buffer = new ByteWriter();
     private List<KeyWindows> allWindows = List.of();
@@ -69,7 +70,8 @@ public final class WindowSnapshots {
     /** The number of key names whose snapshot {@linkplain CompleteSnapshot#isAhead is ahead}. */
     private int aheadCount;
 
-    WindowSnapshots(WindowInputLog inputLog, BooleanSupplier hasRecordFormats) {
+    WindowSnapshots(WindowInputLog inputLog, BooleanSupplier hasRecordFormats, KeySnapshot.ErasureTest erasureTest) {
+ this.erasureTest = erasureTest;
         this.inputLog = inputLog;
         this.hasRecordFormats = hasRecordFormats;
     }
@@ -187,7 +189,7 @@ public final class WindowSnapshots {
         timedBytes = 0;
         bytesPerMillisecond = Math.max(MIN_BYTES_PER_MILLISECOND, computeTimedRate());
         streamKeysWithTables()
-                .forEach(windows -> pendingKeys.add(new KeySnapshot(windows, hasRecordFormats.getAsBoolean())));
+                .forEach(windows -> pendingKeys.add(new KeySnapshot(windows, hasRecordFormats.getAsBoolean(), erasureTest)));
     }
 
     /** A pass is slower if exact windows keep the files of most records for longer, which would then hold many copies. */

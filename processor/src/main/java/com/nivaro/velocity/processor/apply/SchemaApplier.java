@@ -1,5 +1,7 @@
 package com.nivaro.velocity.processor.apply;
 
+import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.aggregate.Coverage;
 import com.nivaro.velocity.processor.aggregate.EventStatistics;
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
@@ -106,7 +108,10 @@ public final class SchemaApplier {
         for (int tag = command.readByte(); tag != BackfillBatch.TAG_END; tag = command.readByte()) {
             byte[] recordKey = command.readSizedBytes();
             EventRecord event = EventRecord.decode(command.readSizedBytes());
-            if (tag == BackfillBatch.TAG_FIRST_VERSION) {
+            if (windows.getTombstones().containsKeyOf(recordKey)) {
+ continue;
+ }
+if (tag == BackfillBatch.TAG_FIRST_VERSION) {
                 windows.recordMissedUpdate(stream.id(), coverage -> !coverage.includesEvent(recordKey, event.offset()));
             }
             fedCounts.replaceAll(
@@ -135,9 +140,7 @@ public final class SchemaApplier {
             if (end.isEnd() && !advancing.isEmpty()) {
                 advancing.forEach(coverage -> coverage.completeBackfill(
                         logTime,
-                        fedCounts.containsKey(coverage) && coverage.hasPassedAllEvents()
-                                ? EventStatistics.NO_TIME
-                                : findDeletedTime(stream)));
+                        fedCounts.containsKey(coverage) && coverage.hasPassedAllEvents() ? EventStatistics.NO_TIME : Math.max(findDeletedTime(stream), findErasedTime(key, coverage))));
                 announceCoverage(key);
             }
         }
@@ -145,6 +148,23 @@ public final class SchemaApplier {
 
     private long getExpiredTime(StreamDefinition stream) {
         return progress.getHorizon().getExpiredTime(stream, progress.getLogTime());
+    }
+
+    /**
+     * A backfill omits erased events, which the older columns of a secondary key still count. If an {@code avg} or a {@code
+     * stddev} combines such a column with that of {@code coverage}, this returns the time up to which they can differ.
+     */
+    private long findErasedTime(KeyWindows key, Coverage coverage) {
+        KeyDefinition definition = key.getDefinition();
+        KeyDefinition declared = windows.getSchema().getDeclaredStreams().get(definition.streamId()).keys().get(definition.index());
+        if (!definition.isSecondary() || !key.getColumns().isCombinedWithOtherEvents(coverage, declared.aggregates())) {
+            return EventStatistics.NO_TIME;
+        }
+        return windows.getTombstones().listEntries().stream()
+                .filter(entry -> entry.tombstone().streamId() == definition.streamId())
+                .mapToLong(entry -> entry.logTime() + Limits.MAX_FUTURE_MILLIS)
+                .max()
+                .orElse(EventStatistics.NO_TIME);
     }
 
     /** Returns the time up to which the stream's retention may have deleted events. */

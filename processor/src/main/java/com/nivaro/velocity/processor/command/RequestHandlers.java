@@ -1,5 +1,7 @@
 package com.nivaro.velocity.processor.command;
 
+import java.util.List;
+import com.nivaro.velocity.protocol.frame.ErasureAnswer;
 import com.nivaro.velocity.processor.state.ApplyProgress;
 import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.processor.aggregate.WindowOperation;
@@ -105,12 +107,21 @@ record RequestHandlers(PartitionComponents components, StreamAppliers streams, H
                 components.progress().getLogTime());
     }
 
-    /** Answers with the position, and with whether other partitions can hold the key and so need the tombstone. */
+    /** A secondary key that is added later gets no event of the erased key, so the current schema decides on a broadcast. */
     void applyErasure(ByteReader body, @Nullable AnswerSink sink) {
         Tombstone tombstone = Tombstone.read(body);
         ApplyProgress progress = components.progress();
         components.erasures().addTombstone(tombstone, progress.getOffset(), progress.getLogTime());
-        AnswerSink.writeEmptyAnswer(sink);
+        components.stateUpdates().removeErasedUpdates(components.erasures().getTombstones());
+        AnswerSink.writeAnswer(sink, answer -> ErasureAnswer.write(
+                answer, progress.getEpoch(), progress.getOffset(), tombstone, hasPrimaryKeyInSecondaryKey(tombstone.streamId()) ? components.outbox().listLastSequences() : List.of()));
+    }
+
+    /** The tombstone of another partition can be of a stream that this one does not have yet. */
+    private boolean hasPrimaryKeyInSecondaryKey(int streamId) {
+        return components.getSchema().getStreams().stream()
+                .filter(stream -> stream.id() == streamId)
+                .anyMatch(stream -> stream.keys().stream().anyMatch(key -> key.isSecondary() && stream.findPrimaryFieldIndex(key) >= 0));
     }
 
     private void putRecord(ByteReader body) {

@@ -113,4 +113,14 @@ public record StreamDefinition(
     public boolean isFromFirstRelease() {
         return hashAlgorithm == HashAlgorithm.SIPHASH;
     }
+
+    /** Returns the index of the primary key's field among the fields of {@code key}, or -1. */
+    public int findPrimaryFieldIndex(KeyDefinition key) {
+        for (int index = 0; index < key.fields().size(); index++) {
+            if (key.fields().get(index).id() == getPrimaryKey().field().id()) {
+                return index;
+            }
+        }
+        return -1;
+    }
 }

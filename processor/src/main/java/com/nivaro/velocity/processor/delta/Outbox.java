@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.delta;
 
+import java.util.stream.IntStream;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.OutboxRecord;
 import com.nivaro.velocity.processor.format.SizePrefix;
@@ -106,7 +107,12 @@ public final class Outbox implements AutoCloseable {
         }
     }
 
-    public long getTrimmedSequence(int destination) {
+    /** Returns the {@link #getLastSequence} of every partition. */
+ public List<Long> listLastSequences() {
+ return IntStream.range(0, trimmedSequences.length).mapToObj(this::getLastSequence).toList();
+ }
+
+ public long getTrimmedSequence(int destination) {
         return trimmedSequences[destination];
     }
 

@@ -16,13 +16,14 @@ public record SecondaryKeyValues(PartitionWindows windows) {
         }
     }
 
-    /** Writes the {@code aggregates} at {@code asOf}, which is at least the log time. Returns false if the schema lacks the key. */
+    /** Writes the {@code aggregates} at {@code asOf}, which is at least the log time. Returns false if the schema lacks the key, or its value is erased. */
     public boolean tryWriteValues(SecondaryKeyQuery query, long asOf, ByteWriter answer) {
         KeyWindows key = query.findWindows(windows);
-        if (key != null) {
-            key.loadTotals(query.value(), 0, query.value().length, asOf);
-            key.writeTotals(answer);
+        if (key == null || windows.isErased(key, query.value(), 0)) {
+            return false;
         }
-        return key != null;
+        key.loadTotals(query.value(), 0, query.value().length, asOf);
+        key.writeTotals(answer);
+        return true;
     }
 }

@@ -28,7 +28,7 @@ public final class OutcomeRecord {
                 .toByteArray();
     }
 
-    /** Returns whether the value is one of {@link #encodeErasedValue}, which only {@link #getTombstone} can read. */
+    /** Returns whether the value is one of {@link #encodeErasedValue}, which has only a stream and a tombstone. */
     public static boolean isErased(byte[] value) {
         return value.length > 0 && value[0] == ERASED_VERSION;
     }
@@ -56,7 +56,7 @@ public final class OutcomeRecord {
 
     /** Returns whether the outcome was decided for the request {@code body}, with either spelling of its key. */
     public static boolean hasBody(byte[] value, DecisionBody body) {
-        return body.hasSameRequest(DecisionBody.decode(readSentBody(value)));
+        return !isErased(value) && body.hasSameRequest(DecisionBody.decode(readSentBody(value)));
     }
 
     /** Returns the reason of a decline, which is empty for an approval. */
@@ -88,7 +88,7 @@ public final class OutcomeRecord {
     }
 
     public static int getStreamId(byte[] value) {
-        return new ByteReader(readSentBody(value)).readVarInt();
+        return isErased(value) ? getTombstone(value).streamId() : new ByteReader(readSentBody(value)).readVarInt();
     }
 
     public static void writeOutcome(byte[] value, ByteWriter answer) {

@@ -1,5 +1,8 @@
 package com.nivaro.velocity.processor.format;
 
+import com.nivaro.velocity.processor.definition.StreamDefinition;
+import com.nivaro.velocity.processor.definition.KeyDefinition;
+import java.util.Collections;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.Tombstone;
@@ -16,7 +19,7 @@ import java.util.List;
 public final class Tombstones {
     public static final Tombstones EMPTY = new Tombstones(List.of());
 
-    private static final int FILTER_BITS_PER_ENTRY = 64;
+    private static final int MIN_FILTER_BITS_PER_ENTRY = 16;
 
     /** A tombstone with the offset and the log time of its command. */
     public record Entry(Tombstone tombstone, long offset, long logTime) {}
@@ -30,15 +33,17 @@ public final class Tombstones {
     private final long[] filter;
 
     public Tombstones(List<Entry> entries) {
-        this.entries = List.copyOf(entries);
-        index = new long[entries.size()];
-        filter = new long[2 * Integer.highestOneBit(Math.max(1, entries.size())) * FILTER_BITS_PER_ENTRY / Long.SIZE];
+        this(List.copyOf(entries), new long[entries.size()], new long[computeFilterLength(entries.size())]);
         for (int entryIndex = 0; entryIndex < index.length; entryIndex++) {
-            int keyHash = this.entries.get(entryIndex).tombstone().keyHash();
-            index[entryIndex] = (long) keyHash << Integer.SIZE | entryIndex;
-            filter[getFilterIndex(keyHash)] |= 1L << keyHash;
+            addEntry(entryIndex, entryIndex);
         }
         Arrays.sort(index);
+    }
+
+    private Tombstones(List<Entry> entries, long[] index, long[] filter) {
+        this.entries = entries;
+        this.index = index;
+        this.filter = filter;
     }
 
     public static Tombstones read(ByteReader reader) {
@@ -53,10 +58,18 @@ public final class Tombstones {
                         entry.tombstone().write(out).writeVarLong(entry.offset()).writeVarLong(entry.logTime()));
     }
 
-    public Tombstones withEntry(Entry entry) {
-        List<Entry> extended = new ArrayList<>(entries);
-        extended.add(entry);
-        return new Tombstones(extended);
+    /** Copies the arrays, and builds them again only when the filter doubles. */
+public Tombstones withEntry(Entry entry) {
+        Entry[] extended = entries.toArray(new Entry[index.length + 1]);
+        extended[index.length] = entry;
+        if (computeFilterLength(extended.length) != filter.length) {
+            return new Tombstones(Arrays.asList(extended));
+        }
+        var result = new Tombstones(Collections.unmodifiableList(Arrays.asList(extended)), Arrays.copyOf(index, extended.length), filter.clone());
+        int slot = ~Arrays.binarySearch(index, (long) entry.tombstone().keyHash() << Integer.SIZE | index.length);
+        System.arraycopy(index, slot, result.index, slot + 1, index.length - slot);
+        result.addEntry(index.length, slot);
+        return result;
     }
 
     public boolean isEmpty() {
@@ -90,6 +103,16 @@ public final class Tombstones {
     /** The same for the {@code text} that starts at {@code keyOffset}. */
     public boolean containsKey(int streamId, byte[] array, int keyOffset) {
         return !isEmpty() && containsKey(streamId, array, keyOffset, PackedText.findEnd(array, keyOffset) - keyOffset);
+    }
+
+    /** Returns whether the value of any {@code key} of {@code stream}, from {@code valueOffset}, has an erased primary key as a field. */
+    public boolean coversValue(StreamDefinition stream, KeyDefinition key, byte[] array, int valueOffset) {
+        int fieldIndex = isEmpty() ? -1 : stream.findPrimaryFieldIndex(key);
+        int keyOffset = valueOffset;
+        for (int skippedCount = 0; skippedCount < fieldIndex; skippedCount++) {
+            keyOffset = PackedText.findEnd(array, keyOffset);
+        }
+        return fieldIndex >= 0 && containsKey(stream.id(), array, keyOffset);
     }
 
     /** Returns whether the record key of an event, of its first answer or of key state has an erased primary key. */
@@ -127,6 +150,22 @@ public final class Tombstones {
         }
         DecisionBody body = OutcomeRecord.getSentBody(value);
         return containsKey(body.streamId(), body.array(), body.keyOffset(), body.keyLength());
+    }
+
+    /** Returns whether no answer may have the value of an outcome record or of a feed record, be it purged or not. */
+    public boolean hidesOutcome(byte[] value) {
+        return OutcomeRecord.isErased(value) || coversOutcome(value);
+    }
+
+    private static int computeFilterLength(int entryCount) {
+        return Math.max(1, 2 * Integer.highestOneBit(entryCount) * MIN_FILTER_BITS_PER_ENTRY / Long.SIZE);
+    }
+
+    /** Only for an instance that is being built. */
+    private void addEntry(int entryIndex, int slot) {
+        int keyHash = entries.get(entryIndex).tombstone().keyHash();
+        index[slot] = (long) keyHash << Integer.SIZE | entryIndex;
+        filter[getFilterIndex(keyHash)] |= 1L << keyHash;
     }
 
     private int getFilterIndex(int keyHash) {

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.history;
 
+import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.FieldValues;
@@ -75,6 +76,7 @@ public final class HistoryPageQuery implements HistoryQuery {
     private final HistoryRequestBody request;
     private final StreamDefinition stream;
     private final RecentHistory recent;
+    private final Tombstones tombstones;
     private final long lastOffset;
     private final long cutoffTime;
     private final FieldValues values;
@@ -91,6 +93,7 @@ public final class HistoryPageQuery implements HistoryQuery {
                 Math.max(request.fromTime() - 1, progress.getHorizon().getExpiredTime(stream, progress.getLogTime()));
         values = new FieldValues(stream.fields());
         outcomePosition = readHint(request);
+ tombstones = components.erasures().getTombstones();
         recent = new RecentHistory(components.records());
     }
 
@@ -205,7 +208,7 @@ public final class HistoryPageQuery implements HistoryQuery {
             return;
         }
         events.countVisit(MAX_VISITED_EVENT_COUNT);
-        if (event.isMarker() || event.time() <= cutoffTime || event.time() >= request.toTime()) {
+        if (event.isMarker() || event.time() <= cutoffTime || event.time() >= request.toTime() || tombstones.containsKeyOf(key)) {
             return;
         }
         byte[] outcome = event.findOutcome(stream.name(), key);
@@ -230,7 +233,10 @@ public final class HistoryPageQuery implements HistoryQuery {
     }
 
     private void addOutcome(byte[] value, Series outcomes) {
-        long offset = OutcomeRecord.getOffset(value);
+        if (tombstones.hidesOutcome(value)) {
+ return;
+ }
+long offset = OutcomeRecord.getOffset(value);
         if (!outcomes.advanceTo(offset) || OutcomeRecord.getStreamId(value) != stream.id()) {
             return;
         }

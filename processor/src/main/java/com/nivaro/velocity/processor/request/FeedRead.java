@@ -75,7 +75,7 @@ final class FeedRead implements PreparedRead {
 
     @Override
     public @Nullable VelocityException findRefusal(byte[] @Nullable [] stored, long asOf) {
-        return !reportsExpiry && isDecided(0) && canExpire() && findOutcome(stored[0]) == null
+        return !reportsExpiry && isDecided(0) && canHaveGaps() && findOutcome(stored[0]) == null
                 ? new VelocityException(
                         ErrorCode.INVALID_TOKEN,
                         ("the next outcome has expired unread; to continue without it, take the cursor that `velocity"
@@ -97,7 +97,7 @@ final class FeedRead implements PreparedRead {
 
         for (long index = expiredCount; index < limit && isDecided(index) && pageBytes < maxPageBytes; index++) {
             byte[] outcome = findOutcome(stored[(int) index]);
-            if (outcome == null && reportsExpiry && canExpire()) {
+            if (outcome == null && reportsExpiry && canHaveGaps()) {
                 expiredCount++;
                 continue;
             }
@@ -153,6 +153,9 @@ final class FeedRead implements PreparedRead {
     }
 
     private byte @Nullable [] findOutcome(byte @Nullable [] value) {
+        if (value != null && components.erasures().getTombstones().hidesOutcome(value)) {
+            return null;
+        }
         // Release 0.2.0 lists the outcomes from a checkpoint of 0.1.0 indefinitely.
         boolean hasExpired = value != null
                 && canExpire()
@@ -163,6 +166,11 @@ final class FeedRead implements PreparedRead {
 
     private int getSpanLevel(int keyIndex) {
         return FeedRecord.MIN_SPAN_LEVEL + keyIndex - limit;
+    }
+
+    /** An erased outcome counts as an expired one, so a consumer that has not read it is told. */
+    private boolean canHaveGaps() {
+        return canExpire() || !components.erasures().getTombstones().isEmpty();
     }
 
     private boolean canExpire() {

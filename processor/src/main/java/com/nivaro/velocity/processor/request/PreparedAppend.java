@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.request;
 
+import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.definition.FeatureSetDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.AppendCommand;
@@ -52,6 +53,11 @@ public record PreparedAppend(
     byte[] createAnswerKey() {
         return RecordKeys.writeAnswerKey(recordKey, 0, recordKey.length, new ByteWriter(recordKey.length))
                 .toByteArray();
+    }
+
+    @Override
+    public boolean hasErasedKey(Tombstones tombstones) {
+        return tombstones.containsKeyOf(recordKey);
     }
 
     @Override

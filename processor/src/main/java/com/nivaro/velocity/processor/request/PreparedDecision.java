@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.request;
 
+import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.DecisionBody;
@@ -62,6 +63,11 @@ record PreparedDecision(
     @Override
     public boolean isFenced(long fenceCount) {
         return checkedFenceCount < fenceCount;
+    }
+
+    @Override
+    public boolean hasErasedKey(Tombstones tombstones) {
+        return tombstones.containsKey(stream.id(), body.array(), body.keyOffset(), body.keyLength());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.request;
 
+import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.DecisionBody;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
@@ -41,6 +42,11 @@ record PreparedGuardedAppend(
     @Override
     public int getSnapshotCount() {
         return states.getCount();
+    }
+
+    @Override
+    public boolean hasErasedKey(Tombstones tombstones) {
+        return append.hasErasedKey(tombstones);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.request;
 
+import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,11 @@ public interface PreparedWrite {
 
     /** Returns whether it relies on a binding that was not checked after fence number {@code fenceCount}. */
     default boolean isFenced(long fenceCount) {
+        return false;
+    }
+
+    /** Returns whether it is for a primary key among {@code tombstones}, and so must not be logged. */
+    default boolean hasErasedKey(Tombstones tombstones) {
         return false;
     }
 

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.request;
 
+import com.nivaro.velocity.processor.state.Erasures;
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
@@ -161,8 +162,7 @@ public final class ReadRequests {
         int keyOffset = RequestValidator.validateKey(body, RequestValidator.IDEMPOTENCY_KEY);
         String key = PackedText.read(new ByteReader(body.getArray(), keyOffset, body.getOffset() - keyOffset));
         return new OutcomeRead(
-                components.archivedDecisions(),
-                body.hasRemaining() ? body.readVarInt() : null,
+                components.archivedDecisions(), components.erasures(), body.hasRemaining() ? body.readVarInt() : null,
                 OutcomeKeys.listRecordKeys(key).toArray(byte[][]::new));
     }
 
@@ -214,7 +214,8 @@ public final class ReadRequests {
 
         @Override
         public @Nullable VelocityException findRefusal(byte[] @Nullable [] stored, long asOf) {
-            return findKeyRefusal(allWindows.getSchema(), streamId, keyIndex);
+            return allWindows.isErased(allWindows.getWindows(streamId, keyIndex), key, 0)
+ ? Erasures.createRefusal() : findKeyRefusal(allWindows.getSchema(), streamId, keyIndex);
         }
 
         @Override
@@ -231,6 +232,12 @@ public final class ReadRequests {
     }
 
     private record ListingRead(PartitionComponents components, ListRequestBody request) implements HistoryRead {
+        @Override
+        public @Nullable VelocityException findRefusal(byte[] @Nullable [] stored, long asOf) {
+            return components.erasures().getTombstones().containsKey(request.streamId(), request.primaryKey(), 0) ? Erasures.createRefusal() : null;
+        }
+
+
         @Override
         public HistoryQuery beginQuery() {
             return new EventListing(components, request);
@@ -272,6 +279,12 @@ public final class ReadRequests {
     }
 
     private record EventRead(PartitionComponents components, int streamId, byte[] key) implements SingleRecordRead {
+        @Override
+        public @Nullable VelocityException findRefusal(byte[] @Nullable [] stored, long asOf) {
+            return components.erasures().getTombstones().containsKeyOf(key) ? Erasures.createRefusal() : null;
+        }
+
+
         /** Until log time has expired the event, the next entry can lengthen its retention or decide on it. */
         @Override
         public boolean awaitsLogTime(byte[] @Nullable [] stored, long asOf) {
@@ -305,7 +318,7 @@ public final class ReadRequests {
 
     /** Finds no outcome of another stream than a given {@code streamId}, because the caller may have no role on it. */
     private record OutcomeRead(
-            ArchivedDecisions archivedDecisions, @Nullable Integer streamId, byte[][] keys) implements PreparedRead {
+            ArchivedDecisions archivedDecisions, Erasures erasures, @Nullable Integer streamId, byte[][] keys) implements PreparedRead {
         @Override
         public byte[][] getRecordKeys() {
             return keys;
@@ -319,6 +332,9 @@ public final class ReadRequests {
         @Override
         public @Nullable VelocityException findRefusal(byte[] @Nullable [] stored, long asOf) {
             byte[] value = findOutcome(stored);
+            if (value != null && erasures.getTombstones().hidesOutcome(value)) {
+                return Erasures.createRefusal();
+            }
             return value != null && archivedDecisions.isWaiting(OutcomeRecord.getOffset(value))
                     ? new VelocityException(ErrorCode.POSITION_NOT_REACHED, "the archive does not hold the outcome yet")
                     : null;
@@ -341,6 +357,12 @@ public final class ReadRequests {
 
     private record StateRead(PartitionComponents components, int streamId, int keyIndex, byte[] key)
             implements SingleRecordRead {
+        @Override
+        public @Nullable VelocityException findRefusal(byte[] @Nullable [] stored, long asOf) {
+            return components.erasures().getTombstones().containsKeyOf(key) ? Erasures.createRefusal() : null;
+        }
+
+
         @Override
         public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
             KeyStateRecord.decodeValue(components.getSchema().getStreams().get(streamId), keyIndex, stored[0])

@@ -1,5 +1,7 @@
 package com.nivaro.velocity.processor.request;
 
+import com.nivaro.velocity.protocol.Tombstone;
+import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.definition.DecisionDefinition;
 import com.nivaro.velocity.processor.definition.DecisionTarget;
 import com.nivaro.velocity.processor.definition.FieldDefinition;
@@ -221,6 +223,38 @@ public final class RequestValidator {
                 checkedFenceCount,
                 components.progress(),
                 availability);
+    }
+
+    public PreparedWrite prepareErasure(ByteReader body) {
+        StreamDefinition stream = readStream(body);
+        int keyOffset = validateOwnKey(body, stream.getPrimaryKey());
+        body.requireEnd();
+        return prepareErasure(Tombstone.create(stream.id(), body.getArray(), keyOffset, body.getOffset() - keyOffset));
+    }
+
+    /**
+ * The tombstone follows the last delta of its key in the log, so that a purge removes them all. The key's own partition has
+ * checked the stream, which this one may not have yet.
+ */
+    public PreparedWrite prepareTombstone(ByteReader body) {
+        Tombstone tombstone = Tombstone.read(body);
+ long deltaSequence = body.readCounter();
+ body.requireEnd();
+ int source = tombstone.findPartition(partitionCount);
+ if (components.inbox().getDeliveredSequence(source) < deltaSequence) {
+   throw new VelocityException(ErrorCode.OVERLOADED, "partition=%s lacks deltas of partition=%s from before the erasure".formatted(partition, source));
+ }
+        return prepareErasure(tombstone);
+    }
+
+    private PreparedWrite prepareErasure(Tombstone tombstone) {
+        Tombstones tombstones = components.erasures().getTombstones();
+        if (tombstones.listEntries().size() >= Limits.MAX_TOMBSTONE_COUNT && !tombstones.contains(tombstone)) {
+            throw new VelocityException(
+                    ErrorCode.TOO_LARGE,
+                    "partition=%s has reached its limit of %s erased keys".formatted(partition, Limits.MAX_TOMBSTONE_COUNT));
+        }
+        return new PreparedErasure(tombstone);
     }
 
     private StateRecords findStateRecords(DecisionBody body, byte @Nullable [] fields) {

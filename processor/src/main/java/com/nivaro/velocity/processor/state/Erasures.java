@@ -1,5 +1,7 @@
 package com.nivaro.velocity.processor.state;
 
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -8,6 +10,10 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 /** The current {@link Tombstones} of a partition. An erasure is final: its key takes no further write. */
 public final class Erasures {
     private Tombstones tombstones = Tombstones.EMPTY;
+
+    public static VelocityException createRefusal() {
+        return new VelocityException(ErrorCode.ERASED, "the primary key has been erased, and takes no further request");
+    }
 
     public Tombstones getTombstones() {
         return tombstones;

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.state;
 
+import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.format.DecisionBody;
 import com.nivaro.velocity.processor.format.KeyStateRecord;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -79,6 +80,12 @@ public final class KeyStateUpdates {
         while (oldestFirst.hasNext() && oldestFirst.next().offset() <= ownerOffset) {
             oldestFirst.remove();
         }
+    }
+
+    /** No later command uses the updates of an erased key. */
+    @SuppressWarnings("ByteBufferBackingArray")
+    public void removeErasedUpdates(Tombstones tombstones) {
+        updatesByKey.keySet().removeIf(key -> tombstones.containsKeyOf(key.array()));
     }
 
     /** Returns whether every record has the value of the snapshot that was resolved last. */

@@ -39,7 +39,9 @@ public record PartitionComponents(
         RecentRecords records = new RecentRecords(hashSeed, digest);
         ApplyProgress progress = new ApplyProgress();
         digest.setWindows(new WindowProbes(windows, progress::getLogTime));
-        return new PartitionComponents(
+        Erasures erasures = new Erasures();
+ windows.setTombstoneSource(erasures::getTombstones);
+return new PartitionComponents(
                 progress,
                 digest,
                 records,
@@ -52,7 +54,7 @@ public record PartitionComponents(
                 new RestoreGuard(),
                 new ArchiveProgress(),
                 new ArchivedDecisions(),
-                new Erasures(),
+                erasures,
                 lineage);
     }
 

@@ -11,10 +11,11 @@ public enum Access {
     DECIDE_ON_STREAM(Role.DECIDE.getBit(), "role decide"),
     LIST_STREAM(Role.LIST.getBit(), "role list"),
     EXPORT_STREAM(Role.EXPORT.getBit(), "role export"),
+    ERASE_IN_STREAM(Role.ERASE.getBit(), "role erase"),
     /** Whoever may execute a decision may also look its outcome up. */
     READ_STREAM_OUTCOME(Role.READ.getBit() | Role.DECIDE.getBit(), "role read or decide"),
-    /** A client that lists or exports needs the feature level of the cluster. */
-    READ_ANY_STREAM(Role.READ.getBit() | Role.LIST.getBit() | Role.EXPORT.getBit(), "role read on any stream"),
+    /** A client that lists, exports or erases needs the feature level of the cluster. */
+    READ_ANY_STREAM(Role.READ.getBit() | Role.LIST.getBit() | Role.EXPORT.getBit() | Role.ERASE.getBit(), "role read on any stream"),
     READ_ANY_STREAM_OUTCOME(Role.READ.getBit() | Role.DECIDE.getBit(), "role read or decide on any stream"),
     WRITE_ANY_STREAM(Role.APPEND.getBit() | Role.DECIDE.getBit(), "role append or decide on any stream"),
     DECIDE_ON_ANY_STREAM(Role.DECIDE.getBit(), "role decide on any stream"),
@@ -35,7 +36,7 @@ public enum Access {
                 || this == READ_STREAM
                 || this == DECIDE_ON_STREAM
                 || this == LIST_STREAM
-                || this == EXPORT_STREAM
+                || this == EXPORT_STREAM || this == ERASE_IN_STREAM
                 || this == READ_STREAM_OUTCOME;
     }
 

@@ -13,6 +13,9 @@ public enum Role {
     LIST(0b10_0000),
     /** Reads all events and decisions of the stream. */
     EXPORT(0b100_0000),
+    /** Erases a primary key of the stream, which cannot be undone. */
+    ERASE(0b1000_0000),
+
     /** Allows no request. The holder receives the stream's hash key, with which it can test guesses offline. */
     HASH_KEY(0b1_0000);
 
@@ -27,7 +30,7 @@ public enum Role {
                 .filter(role -> role.getExternalName().equals(name))
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException(
-                        "a role must be append, read, decide, list, export, admin or hash_key"));
+                        "a role must be append, read, decide, list, export, erase, admin or hash_key"));
     }
 
     public int getBit() {

@@ -54,8 +54,8 @@ public final class UnroutedRequest {
         this.replacer = replacer;
         int streamId = new ByteReader(input.getArray(), input.getOffset(), input.getRemaining()).readVarInt();
         stream = getElement(schema.streams(), streamId, "stream");
-        if (type.getKind() == FrameType.Kind.READ) {
-            body.writeVarLong(input.readVarInt());
+        if (type.getKind() == FrameType.Kind.READ || type == FrameType.ERASE) {
+ body.writeVarLong(input.readVarInt());
         }
         switch (type) {
             case APPEND, APPEND_WITH_OUTCOME -> copyAppend(input);
@@ -67,7 +67,8 @@ public final class UnroutedRequest {
                 body.writeByte(input.readByte());
                 copyKey(input, key);
             }
-            case READ_EVENT -> {
+            case ERASE -> copyKey(input, stream.keys().get(0));
+case READ_EVENT -> {
                 copyText(input, body, false);
                 copyKey(input, stream.keys().get(0));
             }

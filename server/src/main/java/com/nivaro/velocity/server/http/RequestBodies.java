@@ -110,6 +110,13 @@ final class RequestBodies {
                 members.get("to") instanceof Long to ? to : Long.MAX_VALUE);
     }
 
+    static String readErasedKey(StrictJsonReader json) {
+        return getString(json.readObject("body", name -> switch (name) {
+            case "key" -> json.readString(name);
+            default -> throw createUnknownMemberError(name, "key");
+        }), "key");
+    }
+
     static DecisionRequest readDecision(StrictJsonReader json, String decision, String idempotencyKey) {
         Map<String, Object> members = json.readObject("body", name -> switch (name) {
             case "key", "event_id" -> json.readString(name);

@@ -1,5 +1,7 @@
 package com.nivaro.velocity.server.http;
 
+import java.util.TreeMap;
+import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.client.Answer;
 import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.ClusterStatus;
@@ -43,6 +45,11 @@ public final class ResultJson {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         write(result, output);
         return output.toString(StandardCharsets.UTF_8);
+    }
+
+    /** Returns the result of an erasure, for {@link #toJson}. */
+    public static Map<String, String> describeErasure(Token token) {
+        return new TreeMap<>(Map.of("status", "erased", "token", token.toString()));
     }
 
     static void write(Object result, OutputStream output) {

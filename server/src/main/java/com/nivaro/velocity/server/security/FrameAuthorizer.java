@@ -95,6 +95,8 @@ public final class FrameAuthorizer {
                 if (type == FrameType.BACKUP_STEP) {
                     security.recordBackupCaller(BackupTicket.read(reader), caller);
                 }
+            } else if (access == Access.ERASE_IN_STREAM) {
+                authorizeErasure(type, partition, reader);
             } else if (access.isGrantedBy(access.isPerStream() ? wildcardRoleMask : combinedRoleMask)) {
                 if (!isMark && !mayLackFeatureRole) {
                     unconditionalTypes.add(type);
@@ -118,6 +120,14 @@ public final class FrameAuthorizer {
                     "malformed request: " + exception.getMessage());
         }
         return false;
+    }
+
+    /** An erasure cannot be undone, so it is audited whatever the caller's role. */
+    private void authorizeErasure(FrameType type, int partition, ByteReader body) {
+        int streamId = body.readVarInt();
+        String stream = streamId < streamNames.size() ? streamNames.get(streamId) : Principal.ALL_STREAMS;
+        security.requireAccess(caller, Access.ERASE_IN_STREAM, stream, describeOperation(type));
+        security.recordAdminAction(caller, describeOperation(type), "stream=" + stream + " partition=" + partition);
     }
 
     private void authorizeStream(FrameType type, Access access, ByteReader body) {

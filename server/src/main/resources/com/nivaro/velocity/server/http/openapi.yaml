@@ -99,6 +99,24 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/EventPage"}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/streams/{stream}/keys/erase:
+    post:
+      operationId: eraseKey
+      tags: [operations]
+      summary: Erase a primary key with its events, decisions, state and local keys
+      description: Needs role `erase`. Final, and safe to repeat. Every later request for the key fails with `erased`.
+      parameters:
+        - $ref: "#/components/parameters/stream"
+        - $ref: "#/components/parameters/timeout_ms"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ErasureRequest"}}}
+      responses:
+        "200":
+          description: The erasure is durable in two zones.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ErasureAnswer"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/streams/{stream}/keys/{key_name}/{key_value}:
     get:
       operationId: readAggregates
@@ -238,7 +256,7 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
         - name: skip_expired
           in: query
-          description: Without it, a page that would take `after` past expired outcomes is an `outcomes_expired`.
+          description: Without it, a page that would take `after` past expired or erased outcomes is an `outcomes_expired`.
           schema: {type: boolean, default: false}
         - $ref: "#/components/parameters/timeout_ms"
         - $ref: "#/components/parameters/min_position"
@@ -595,6 +613,19 @@ components:
             fields: {$ref: "#/components/schemas/Values"}
             original_position: {$ref: "#/components/schemas/Position"}
       unevaluatedProperties: false
+    ErasureRequest:
+      type: object
+      required: [key]
+      properties:
+        key: {$ref: "#/components/schemas/Identifier"}
+      additionalProperties: false
+    ErasureAnswer:
+      type: object
+      required: [status, token]
+      properties:
+        status: {enum: [erased]}
+        token: {type: string, description: "As `min_position`, it makes a bounded-stale read reflect the erasure."}
+      additionalProperties: false
     ListRequest:
       type: object
       required: [key]
@@ -702,7 +733,7 @@ components:
               enum: [invalid_input, invalid_token, incompatible, unauthenticated, forbidden, unknown_stream, unknown_key_name,
                 unknown_decision, not_found, method_not_allowed, restore_not_accepted, aggregate_incomplete, archive_unavailable, too_large,
                 identity_conflict, event_rejected, overloaded, internal_error, not_owner, wrong_shard, no_quorum, position_not_reached,
-                outcome_unknown, outcomes_expired]
+                outcome_unknown, outcomes_expired, erased]
             retryable: {type: boolean, description: Whether the same request can succeed later.}
             outcome_unknown: {type: boolean, description: Whether a write may have taken effect.}
       unevaluatedProperties: false

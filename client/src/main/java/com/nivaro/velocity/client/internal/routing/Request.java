@@ -218,7 +218,7 @@ public final class Request<T> extends ClientFuture<T> {
      */
     public static VelocityException getErrorAfterBinding(VelocityException cause) {
         return switch (cause.getCode()) {
-            case OVERLOADED, NO_QUORUM, IDENTITY_CONFLICT -> cause;
+            case OVERLOADED, NO_QUORUM, IDENTITY_CONFLICT, ERASED -> cause;
             default ->
                 new VelocityException(
                         ErrorCode.NO_QUORUM,

@@ -1,0 +1,31 @@
+package com.nivaro.velocity.cli.data;
+
+import com.nivaro.velocity.cli.common.ClientCommand;
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.Token;
+import com.nivaro.velocity.server.http.ResultJson;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code velocity erase}. */
+@Command(
+        name = "erase",
+        description = "Erase a primary key with its events, decisions, state and local keys.",
+        footer = "This is final: every later read or write of the key fails with `erased`.")
+public final class EraseCommand extends ClientCommand {
+    @Parameters(index = "0", paramLabel = "STREAM")
+    private String stream = "";
+
+    @Parameters(index = "1", paramLabel = "KEY", description = "A value of the primary key.")
+    private String key = "";
+
+    @Mixin
+    private ValueOptions values = new ValueOptions();
+
+    @Override
+    protected Output sendRequests(VelocityClient client) {
+        Token token = client.erase(stream, values.createFormat().parseKey("KEY", key));
+        return new Output(ResultJson.toJson(ResultJson.describeErasure(token)));
+    }
+}
