@@ -82,7 +82,7 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 | | Shipping native libraries | [Native libraries](design/native-libraries.md) |
 | History | Listing a key's events | [Listing](design/listing.md) |
 | | Export and offline replay | [Export and replay](design/export-and-replay.md) |
-| | Erasing a key, which is not built | [Erasure](design/erasure.md) |
+| | Erasing a key | [Erasure](design/erasure.md) |
 | Interfaces | The Java client and the HTTP gateway | [Client](design/client.md) |
 | | Defining a request | [Request definitions](design/request-definitions.md) |
 | | One definition and one codec per request | [Request definitions](design/request-definitions.md) |

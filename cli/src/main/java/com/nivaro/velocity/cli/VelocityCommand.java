@@ -1,6 +1,5 @@
 package com.nivaro.velocity.cli;
 
-import com.nivaro.velocity.cli.data.EraseCommand;
 import com.nivaro.velocity.cli.admin.BackupCommand;
 import com.nivaro.velocity.cli.admin.CheckpointCommand;
 import com.nivaro.velocity.cli.admin.CredentialCommand;
@@ -13,6 +12,7 @@ import com.nivaro.velocity.cli.admin.UpgradeCommand;
 import com.nivaro.velocity.cli.data.AppendCommand;
 import com.nivaro.velocity.cli.data.ConnectCommand;
 import com.nivaro.velocity.cli.data.DecideCommand;
+import com.nivaro.velocity.cli.data.EraseCommand;
 import com.nivaro.velocity.cli.data.ExportCommand;
 import com.nivaro.velocity.cli.data.GetCommand;
 import com.nivaro.velocity.cli.data.ImportCommand;
@@ -45,7 +45,7 @@ import picocli.CommandLine.ScopeType;
             AppendCommand.class,
             GetCommand.class,
             ListCommand.class,
- EraseCommand.class,
+            EraseCommand.class,
             DecideCommand.class,
             OutcomesCommand.class,
             ImportCommand.class,

@@ -36,7 +36,9 @@ final class EraseCall {
                         call,
                         FrameType.ADD_TOMBSTONE,
                         partition,
-                        first.tombstone().write(new ByteWriter()).writeVarLong(first.deltaSequences().get(partition))))
+                        first.tombstone()
+                                .write(new ByteWriter())
+                                .writeVarLong(first.deltaSequences().get(partition))))
                 .toList();
         return FutureResults.whenAllDone(answers, () -> {
             try {

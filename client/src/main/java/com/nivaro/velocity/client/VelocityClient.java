@@ -1,6 +1,5 @@
 package com.nivaro.velocity.client;
 
-import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.client.admin.BackupCalls;
 import com.nivaro.velocity.client.admin.MetadataCalls;
 import com.nivaro.velocity.client.admin.OperatorCalls;
@@ -17,6 +16,7 @@ import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.SchemaProgress;
+import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.frame.ArchiveReport;
 import com.nivaro.velocity.protocol.frame.BackupStep;

@@ -178,7 +178,10 @@ public final class AppendPipeline<T> {
 
     private void rejectInput(PendingAppend<T> append, VelocityException failure) {
         ErrorCode code = failure.getCode();
-        if (code != ErrorCode.INVALID_INPUT && code != ErrorCode.TOO_LARGE && code != ErrorCode.ERASED && !code.excludesEveryAttempt()) {
+        if (code != ErrorCode.INVALID_INPUT
+                && code != ErrorCode.TOO_LARGE
+                && code != ErrorCode.ERASED
+                && !code.excludesEveryAttempt()) {
             throw failure;
         }
         if (stopsIfLate.test(append.source)

@@ -58,6 +58,16 @@ final class AppendPipelineTest {
     }
 
     @Test
+    void rejectsAnEventOfAnErasedKeyAndContinues() {
+        addEvents("a", "b");
+        failAttempt(0, ErrorCode.ERASED);
+        attempts.get(1).complete(APPLIED);
+        pipeline.processOutcomes();
+        assertThat(rejections).containsExactly("a: ERASED");
+        assertThat(pipeline.getCounts()).isEqualTo(new IngestCounts(1, 0, 0, 1));
+    }
+
+    @Test
     void boundsTheWindowByBytesAndByCount() {
         pipeline.addInput("large", 64 << 20, () -> Event.withId("large"));
         assertThat(pipeline.isFull()).isTrue();

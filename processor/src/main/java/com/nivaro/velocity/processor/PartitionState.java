@@ -1,6 +1,5 @@
 package com.nivaro.velocity.processor;
 
-import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.aggregate.AggregateMemory;
 import com.nivaro.velocity.processor.aggregate.RecentValues;
 import com.nivaro.velocity.processor.aggregate.WindowInputLog;
@@ -19,6 +18,7 @@ import com.nivaro.velocity.processor.feature.FeatureRequestParser;
 import com.nivaro.velocity.processor.feature.SecondaryKeyValues;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.StateDigest;
+import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.packing.PackedChunks;
 import com.nivaro.velocity.processor.record.RecordGeneration;
 import com.nivaro.velocity.processor.request.DecisionAvailability;
@@ -129,8 +129,8 @@ public final class PartitionState implements AutoCloseable {
             case REPORT_LOST_POSITION -> new LostPositionReport(body.readCounter());
             case REPORT_ARCHIVE -> new PreparedArchiveReport(ArchiveReport.read(body));
             case ERASE -> validator.prepareErasure(body);
- case ADD_TOMBSTONE -> validator.prepareTombstone(body);
-case MARK_HISTORY -> new EmptyWrite(CommandType.MARK_HISTORY);
+            case ADD_TOMBSTONE -> validator.prepareTombstone(body);
+            case MARK_HISTORY -> new EmptyWrite(CommandType.MARK_HISTORY);
             default -> throw new MalformedDataException("frame type %s is not a write".formatted(type));
         };
     }

@@ -6,6 +6,7 @@ import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.server.http.ResultJson;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code velocity erase}. */
@@ -20,11 +21,18 @@ public final class EraseCommand extends ClientCommand {
     @Parameters(index = "1", paramLabel = "KEY", description = "A value of the primary key.")
     private String key = "";
 
+    @Option(names = "--permanently", description = "Required. Confirms that the key can never be used again.")
+    private boolean isConfirmed;
+
     @Mixin
     private ValueOptions values = new ValueOptions();
 
     @Override
     protected Output sendRequests(VelocityClient client) {
+        if (!isConfirmed) {
+            throw new IllegalArgumentException(
+                    "an erasure cannot be undone, and the key can never be used again; confirm that with --permanently");
+        }
         Token token = client.erase(stream, values.createFormat().parseKey("KEY", key));
         return new Output(ResultJson.toJson(ResultJson.describeErasure(token)));
     }

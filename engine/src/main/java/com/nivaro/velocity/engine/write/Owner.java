@@ -1,6 +1,5 @@
 package com.nivaro.velocity.engine.write;
 
-import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.engine.checkpoint.Checkpointer;
 import com.nivaro.velocity.engine.context.AcceptedLossTracker;
 import com.nivaro.velocity.engine.context.ClusterClock;
@@ -18,6 +17,7 @@ import com.nivaro.velocity.processor.request.PreparedWrite;
 import com.nivaro.velocity.processor.state.PartitionLineage;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Timelines;
+import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.raft.RaftReplica;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,7 +90,7 @@ public final class Owner {
         logBacklog = new LogBacklog(raft, nowNanos);
         schemaUpdater = new SchemaUpdater(context.schemas(), state, proposer);
         backfiller = new Backfiller(context, raft, state, storage, checkpointer);
- erasureGuard = new ErasureGuard(state);
+        erasureGuard = new ErasureGuard(state);
         // A pending version can wait for log time to advance, which a change of owner must not postpone.
         nextDigestNanos = state.getSchema().isPending()
                 ? nowNanos
@@ -213,7 +213,7 @@ public final class Owner {
         ProposedEntry entry = proposer.removeProposedEntry(index);
         state.applyEntry(epoch, payload, offset, entry.answers());
         erasureGuard.removeAppliedTombstones();
-logBacklog.recordApplied(entry.weight());
+        logBacklog.recordApplied(entry.weight());
         completeWrites(entry.latches(), entry.weight(), entry.budgetBytes());
     }
 
@@ -268,7 +268,7 @@ logBacklog.recordApplied(entry.weight());
             } else if (!tryQueueSuccessor(write)) {
                 fenceCount += write.prepared.addsFence() ? 1 : 0;
                 backfiller.observeWrite(write);
- erasureGuard.observeWrite(write.prepared);
+                erasureGuard.observeWrite(write.prepared);
                 proposer.addWrite(write, nowNanos);
             }
         }

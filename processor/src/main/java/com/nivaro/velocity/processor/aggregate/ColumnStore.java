@@ -236,10 +236,12 @@ public final class ColumnStore implements AutoCloseable {
     /** Returns whether one of {@code aggregates} has the column of {@code coverage}, and one that was added at another time. */
     public boolean isCombinedWithOtherEvents(Coverage coverage, List<AggregateDefinition> aggregates) {
         return aggregates.stream().anyMatch(aggregate -> {
-            List<Integer> indexes = Column.listColumns(aggregate).stream().map(columns::indexOf).toList();
+            List<Integer> indexes =
+                    Column.listColumns(aggregate).stream().map(columns::indexOf).toList();
             BitSet ownColumn = selectColumns(coverage::equals);
             BitSet siblings = selectColumns(coverage::hasSameEvents);
-            return indexes.contains(ownColumn.nextSetBit(0)) && !indexes.stream().allMatch(index -> index >= 0 && siblings.get(index));
+            return indexes.contains(ownColumn.nextSetBit(0))
+                    && !indexes.stream().allMatch(index -> index >= 0 && siblings.get(index));
         });
     }
 

@@ -1,6 +1,5 @@
 package com.nivaro.velocity.processor.aggregate;
 
-import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.processor.format.SizePrefix;
 import com.nivaro.velocity.processor.window.AggregateTable;
 import com.nivaro.velocity.processor.window.SnapshotCursor;
@@ -8,6 +7,7 @@ import com.nivaro.velocity.processor.window.WindowKey;
 import com.nivaro.velocity.processor.window.record.RecordCursor;
 import com.nivaro.velocity.processor.window.record.RecordSnapshots;
 import com.nivaro.velocity.processor.window.record.RecordStore;
+import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.List;
 
@@ -41,7 +41,7 @@ final class KeySnapshot {
 
     /** Unless it {@code copiesRecords}, it writes their entries column by column, which every release can read. */
     KeySnapshot(KeyWindows windows, boolean copiesRecords, ErasureTest erasureTest) {
- this.erasureTest = erasureTest;
+        this.erasureTest = erasureTest;
         this.windows = windows;
         this.copiesRecords = copiesRecords;
         isSecondary = windows.getDefinition().isSecondary();
@@ -102,7 +102,7 @@ final class KeySnapshot {
     private void writeRecordChunk(long logTime, WindowInputLog inputLog, ByteWriter chunk) {
         int headerBytes = beginChunk(WindowInputLog.RECORDS_CHUNK, chunk).getSize();
         new RecordSnapshots(records).writeRecords(recordCursor, logTime, RECORD_CHUNK_BYTES, chunk);
- removeErasedRecords(chunk, headerBytes);
+        removeErasedRecords(chunk, headerBytes);
         if (chunk.getSize() > headerBytes) {
             inputLog.addChunk(chunk, isSecondary, logTime + 1);
             inputLog.addReplayedBytes(chunk.getSize());
@@ -145,7 +145,8 @@ final class KeySnapshot {
     private void writeTableSlice(long logTime, ByteWriter input) {
         int prefixOffset = windows.beginInput(KeyWindows.KIND_SNAPSHOT, input);
         int keyOffset = input.getSize();
- if (tableCursor.writeSlice(tableIndex, logTime, input) && !erasureTest.isErased(windows, input.getArray(), keyOffset)) {
+        if (tableCursor.writeSlice(tableIndex, logTime, input)
+                && !erasureTest.isErased(windows, input.getArray(), keyOffset)) {
             SizePrefix.endContent(input, prefixOffset);
         } else {
             input.clear();

@@ -1,12 +1,11 @@
 package com.nivaro.velocity.processor.aggregate;
 
-import java.util.function.Supplier;
-import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.expression.Member;
 import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.format.RecordKeys;
+import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.schema.AggregateHistory;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.window.WindowStore;
@@ -27,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -151,10 +151,10 @@ public final class PartitionWindows implements AutoCloseable {
     }
 
     public Tombstones getTombstones() {
- return tombstoneSource.get();
- }
+        return tombstoneSource.get();
+    }
 
-public void setTombstoneSource(Supplier<Tombstones> source) {
+    public void setTombstoneSource(Supplier<Tombstones> source) {
         tombstoneSource = source;
     }
 
@@ -165,7 +165,9 @@ public void setTombstoneSource(Supplier<Tombstones> source) {
     public boolean isErased(KeyWindows key, byte[] array, int valueOffset) {
         Tombstones tombstones = tombstoneSource.get();
         KeyDefinition definition = key.getDefinition();
-        return !tombstones.isEmpty() && tombstones.coversValue(schema.getStreams().get(definition.streamId()), definition, array, valueOffset);
+        return !tombstones.isEmpty()
+                && tombstones.coversValue(
+                        schema.getStreams().get(definition.streamId()), definition, array, valueOffset);
     }
 
     public WindowSnapshots getSnapshots() {

@@ -94,9 +94,9 @@ final class Probe {
             return;
         }
         if (isErased(windows)) {
- return;
- }
-columns.loadResults(columns.wrapKey(key, 0, key.length), logTime);
+            return;
+        }
+        columns.loadResults(columns.wrapKey(key, 0, key.length), logTime);
         for (int index = 0; index < columns.getColumns().size(); index++) {
             if (hasTextResult(columns, index)) {
                 ByteWriter text = columns.getTextResult(index);

@@ -140,10 +140,10 @@ final class ProbePass {
         /** Adds the part of {@code probe} that fits, and returns whether the batch has room for another. */
         boolean addProbe(Probe probe) {
             // Probes are logged with their keys.
- if (probe.isErased(windows)) {
- return true;
- }
-EntryRange.Slice slice = probe.encodeEntries(windows, logTime, remainingEntryCost, entries);
+            if (probe.isErased(windows)) {
+                return true;
+            }
+            EntryRange.Slice slice = probe.encodeEntries(windows, logTime, remainingEntryCost, entries);
             probe.withRange(slice.range()).write(writer);
             EntryRange remainingRange = slice.remainder();
             if (remainingRange != null) {

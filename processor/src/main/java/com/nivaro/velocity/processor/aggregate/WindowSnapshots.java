@@ -49,7 +49,7 @@ public final class WindowSnapshots {
 
     private final WindowInputLog inputLog;
     private final BooleanSupplier hasRecordFormats;
- private final KeySnapshot.ErasureTest erasureTest;
+    private final KeySnapshot.ErasureTest erasureTest;
     private final ArrayDeque<KeySnapshot> pendingKeys = new ArrayDeque<>();
     private final ByteWriter buffer = new ByteWriter();
     private List<KeyWindows> allWindows = List.of();
@@ -71,7 +71,7 @@ public final class WindowSnapshots {
     private int aheadCount;
 
     WindowSnapshots(WindowInputLog inputLog, BooleanSupplier hasRecordFormats, KeySnapshot.ErasureTest erasureTest) {
- this.erasureTest = erasureTest;
+        this.erasureTest = erasureTest;
         this.inputLog = inputLog;
         this.hasRecordFormats = hasRecordFormats;
     }
@@ -189,7 +189,8 @@ public final class WindowSnapshots {
         timedBytes = 0;
         bytesPerMillisecond = Math.max(MIN_BYTES_PER_MILLISECOND, computeTimedRate());
         streamKeysWithTables()
-                .forEach(windows -> pendingKeys.add(new KeySnapshot(windows, hasRecordFormats.getAsBoolean(), erasureTest)));
+                .forEach(windows ->
+                        pendingKeys.add(new KeySnapshot(windows, hasRecordFormats.getAsBoolean(), erasureTest)));
     }
 
     /** A pass is slower if exact windows keep the files of most records for longer, which would then hold many copies. */

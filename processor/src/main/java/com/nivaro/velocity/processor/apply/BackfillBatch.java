@@ -58,7 +58,9 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
     private record Plan(
             StreamDefinition stream,
             DeltaSizes deltaSizes,
-            RetentionHorizon horizon, PartitionWindows windows, List<ScanPosition> positions,
+            RetentionHorizon horizon,
+            PartitionWindows windows,
+            List<ScanPosition> positions,
             long lastOffset,
             long cutoff,
             boolean takesExpiredEvents,
@@ -233,9 +235,9 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
                     ? EventRecord.findRetained(stored[storedIndex++], expiredTime)
                     : first.time() > expiredTime ? first : null;
             if (plan.windows.getTombstones().containsKeyOf(selected.key)) {
- continue;
- }
-// At another offset is a later event that uses the id of an expired one. The scan reaches it in its turn.
+                continue;
+            }
+            // At another offset is a later event that uses the id of an expired one. The scan reaches it in its turn.
             if (event != null && event.offset() == first.offset() && !event.isRejected()) {
                 entry.writeByte(TAG_CURRENT_VERSION)
                         .writeSizedBytes(selected.key)
@@ -255,7 +257,9 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
         return new Plan(
                 stream,
                 DeltaSizes.create(windows.getSchema(), stream),
-                progress.getHorizon(), windows, coverages.stream().map(Coverage::getScanPosition).toList(),
+                progress.getHorizon(),
+                windows,
+                coverages.stream().map(Coverage::getScanPosition).toList(),
                 coverages.stream().mapToLong(Coverage::getAddedOffset).max().orElseThrow(),
                 coverages.stream()
                         .mapToLong(coverage -> coverage.getCutoff(progress.getLogTime()))

@@ -1,11 +1,10 @@
 package com.nivaro.velocity.processor.apply;
 
-import com.nivaro.velocity.protocol.Limits;
-import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.aggregate.Coverage;
 import com.nivaro.velocity.processor.aggregate.EventStatistics;
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
+import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.EventRecord;
@@ -15,6 +14,7 @@ import com.nivaro.velocity.processor.format.SizePrefix;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.ApplyProgress;
 import com.nivaro.velocity.processor.state.PartitionComponents;
+import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -109,9 +109,9 @@ public final class SchemaApplier {
             byte[] recordKey = command.readSizedBytes();
             EventRecord event = EventRecord.decode(command.readSizedBytes());
             if (windows.getTombstones().containsKeyOf(recordKey)) {
- continue;
- }
-if (tag == BackfillBatch.TAG_FIRST_VERSION) {
+                continue;
+            }
+            if (tag == BackfillBatch.TAG_FIRST_VERSION) {
                 windows.recordMissedUpdate(stream.id(), coverage -> !coverage.includesEvent(recordKey, event.offset()));
             }
             fedCounts.replaceAll(
@@ -140,7 +140,9 @@ if (tag == BackfillBatch.TAG_FIRST_VERSION) {
             if (end.isEnd() && !advancing.isEmpty()) {
                 advancing.forEach(coverage -> coverage.completeBackfill(
                         logTime,
-                        fedCounts.containsKey(coverage) && coverage.hasPassedAllEvents() ? EventStatistics.NO_TIME : Math.max(findDeletedTime(stream), findErasedTime(key, coverage))));
+                        fedCounts.containsKey(coverage) && coverage.hasPassedAllEvents()
+                                ? EventStatistics.NO_TIME
+                                : Math.max(findDeletedTime(stream), findErasedTime(key, coverage))));
                 announceCoverage(key);
             }
         }
@@ -156,7 +158,11 @@ if (tag == BackfillBatch.TAG_FIRST_VERSION) {
      */
     private long findErasedTime(KeyWindows key, Coverage coverage) {
         KeyDefinition definition = key.getDefinition();
-        KeyDefinition declared = windows.getSchema().getDeclaredStreams().get(definition.streamId()).keys().get(definition.index());
+        KeyDefinition declared = windows.getSchema()
+                .getDeclaredStreams()
+                .get(definition.streamId())
+                .keys()
+                .get(definition.index());
         if (!definition.isSecondary() || !key.getColumns().isCombinedWithOtherEvents(coverage, declared.aggregates())) {
             return EventStatistics.NO_TIME;
         }

@@ -1,9 +1,5 @@
 package com.nivaro.velocity.processor.command;
 
-import java.util.List;
-import com.nivaro.velocity.protocol.frame.ErasureAnswer;
-import com.nivaro.velocity.processor.state.ApplyProgress;
-import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.processor.aggregate.WindowOperation;
 import com.nivaro.velocity.processor.apply.AnswerSink;
 import com.nivaro.velocity.processor.apply.HeldAnswers;
@@ -13,12 +9,16 @@ import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.request.PreparedAppend;
+import com.nivaro.velocity.processor.state.ApplyProgress;
 import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.BindingAnswer;
 import com.nivaro.velocity.protocol.frame.DecisionAnswer;
+import com.nivaro.velocity.protocol.frame.ErasureAnswer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The commands that answer a client's write, other than the new events that {@code EntryApplier} applies. */
@@ -113,15 +113,24 @@ record RequestHandlers(PartitionComponents components, StreamAppliers streams, H
         ApplyProgress progress = components.progress();
         components.erasures().addTombstone(tombstone, progress.getOffset(), progress.getLogTime());
         components.stateUpdates().removeErasedUpdates(components.erasures().getTombstones());
-        AnswerSink.writeAnswer(sink, answer -> ErasureAnswer.write(
-                answer, progress.getEpoch(), progress.getOffset(), tombstone, hasPrimaryKeyInSecondaryKey(tombstone.streamId()) ? components.outbox().listLastSequences() : List.of()));
+        AnswerSink.writeAnswer(
+                sink,
+                answer -> ErasureAnswer.write(
+                        answer,
+                        progress.getEpoch(),
+                        progress.getOffset(),
+                        tombstone,
+                        hasPrimaryKeyInSecondaryKey(tombstone.streamId())
+                                ? components.outbox().listLastSequences()
+                                : List.of()));
     }
 
     /** The tombstone of another partition can be of a stream that this one does not have yet. */
     private boolean hasPrimaryKeyInSecondaryKey(int streamId) {
         return components.getSchema().getStreams().stream()
                 .filter(stream -> stream.id() == streamId)
-                .anyMatch(stream -> stream.keys().stream().anyMatch(key -> key.isSecondary() && stream.findPrimaryFieldIndex(key) >= 0));
+                .anyMatch(stream -> stream.keys().stream()
+                        .anyMatch(key -> key.isSecondary() && stream.findPrimaryFieldIndex(key) >= 0));
     }
 
     private void putRecord(ByteReader body) {

@@ -62,6 +62,15 @@ final class OpenRuns {
         return destinations[destination * DESTINATION_FIELDS + LAST_SEQUENCE];
     }
 
+    /** Returns the number of deltas that {@link #closeRuns} has not numbered yet. */
+    int countOpenDeltas(int destination) {
+        int count = 0;
+        for (int run = 0; run < runsEnd; run += RUN_FIELDS) {
+            count += runs[run + DESTINATION] == destination ? runs[run + COUNT] : 0;
+        }
+        return count;
+    }
+
     void setLastSequence(int destination, long sequence) {
         destinations[destination * DESTINATION_FIELDS + LAST_SEQUENCE] = sequence;
     }

@@ -1,6 +1,5 @@
 package com.nivaro.velocity.processor.delta;
 
-import java.util.stream.IntStream;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.OutboxRecord;
 import com.nivaro.velocity.processor.format.SizePrefix;
@@ -11,6 +10,7 @@ import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,12 +107,14 @@ public final class Outbox implements AutoCloseable {
         }
     }
 
-    /** Returns the {@link #getLastSequence} of every partition. */
- public List<Long> listLastSequences() {
- return IntStream.range(0, trimmedSequences.length).mapToObj(this::getLastSequence).toList();
- }
+    /** Returns the {@link #getLastSequence} of every partition, with the deltas that the current entry has produced so far. */
+    public List<Long> listLastSequences() {
+        return IntStream.range(0, trimmedSequences.length)
+                .mapToObj(destination -> getLastSequence(destination) + openRuns.countOpenDeltas(destination))
+                .toList();
+    }
 
- public long getTrimmedSequence(int destination) {
+    public long getTrimmedSequence(int destination) {
         return trimmedSequences[destination];
     }
 
@@ -178,7 +180,7 @@ public final class Outbox implements AutoCloseable {
         }
     }
 
-    /** Numbers and queues the deltas of the entry that ends at {@code offset}. No getter shows them before. */
+    /** Numbers and queues the deltas of the entry that ends at {@code offset}. Only {@link #listLastSequences} counts them before. */
     public void completeEntry(long offset) {
         completedOffset = offset;
         int start = newRuns.getSize();

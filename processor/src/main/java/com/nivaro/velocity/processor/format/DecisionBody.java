@@ -1,7 +1,7 @@
 package com.nivaro.velocity.processor.format;
 
-import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.Hashes;

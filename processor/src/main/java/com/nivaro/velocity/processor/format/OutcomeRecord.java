@@ -1,8 +1,8 @@
 package com.nivaro.velocity.processor.format;
 
-import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.EncodedOutcome;

@@ -1,15 +1,14 @@
 package com.nivaro.velocity.processor.format;
 
-import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
-import java.util.Collections;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -54,18 +53,23 @@ public final class Tombstones {
     public void write(ByteWriter writer) {
         writer.writeList(
                 entries,
-                (entry, out) ->
-                        entry.tombstone().write(out).writeVarLong(entry.offset()).writeVarLong(entry.logTime()));
+                (entry, out) -> entry.tombstone()
+                        .write(out)
+                        .writeVarLong(entry.offset())
+                        .writeVarLong(entry.logTime()));
     }
 
     /** Copies the arrays, and builds them again only when the filter doubles. */
-public Tombstones withEntry(Entry entry) {
+    public Tombstones withEntry(Entry entry) {
         Entry[] extended = entries.toArray(new Entry[index.length + 1]);
         extended[index.length] = entry;
         if (computeFilterLength(extended.length) != filter.length) {
             return new Tombstones(Arrays.asList(extended));
         }
-        var result = new Tombstones(Collections.unmodifiableList(Arrays.asList(extended)), Arrays.copyOf(index, extended.length), filter.clone());
+        var result = new Tombstones(
+                Collections.unmodifiableList(Arrays.asList(extended)),
+                Arrays.copyOf(index, extended.length),
+                filter.clone());
         int slot = ~Arrays.binarySearch(index, (long) entry.tombstone().keyHash() << Integer.SIZE | index.length);
         System.arraycopy(index, slot, result.index, slot + 1, index.length - slot);
         result.addEntry(index.length, slot);

@@ -1,6 +1,5 @@
 package com.nivaro.velocity.processor.history;
 
-import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.FieldValues;
@@ -8,6 +7,7 @@ import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.format.StoredHistory;
+import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.state.ApplyProgress;
 import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -93,7 +93,7 @@ public final class HistoryPageQuery implements HistoryQuery {
                 Math.max(request.fromTime() - 1, progress.getHorizon().getExpiredTime(stream, progress.getLogTime()));
         values = new FieldValues(stream.fields());
         outcomePosition = readHint(request);
- tombstones = components.erasures().getTombstones();
+        tombstones = components.erasures().getTombstones();
         recent = new RecentHistory(components.records());
     }
 
@@ -208,7 +208,10 @@ public final class HistoryPageQuery implements HistoryQuery {
             return;
         }
         events.countVisit(MAX_VISITED_EVENT_COUNT);
-        if (event.isMarker() || event.time() <= cutoffTime || event.time() >= request.toTime() || tombstones.containsKeyOf(key)) {
+        if (event.isMarker()
+                || event.time() <= cutoffTime
+                || event.time() >= request.toTime()
+                || tombstones.containsKeyOf(key)) {
             return;
         }
         byte[] outcome = event.findOutcome(stream.name(), key);
@@ -234,9 +237,9 @@ public final class HistoryPageQuery implements HistoryQuery {
 
     private void addOutcome(byte[] value, Series outcomes) {
         if (tombstones.hidesOutcome(value)) {
- return;
- }
-long offset = OutcomeRecord.getOffset(value);
+            return;
+        }
+        long offset = OutcomeRecord.getOffset(value);
         if (!outcomes.advanceTo(offset) || OutcomeRecord.getStreamId(value) != stream.id()) {
             return;
         }

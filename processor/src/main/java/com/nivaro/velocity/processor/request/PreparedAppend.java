@@ -1,6 +1,5 @@
 package com.nivaro.velocity.processor.request;
 
-import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.definition.FeatureSetDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.AppendCommand;
@@ -9,6 +8,7 @@ import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.format.SizePrefix;
+import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.state.FirstAnswers;
 import com.nivaro.velocity.processor.state.RetentionHorizon;
 import com.nivaro.velocity.protocol.ErrorCode;

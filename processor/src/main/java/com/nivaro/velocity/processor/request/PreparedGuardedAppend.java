@@ -1,10 +1,10 @@
 package com.nivaro.velocity.processor.request;
 
-import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.DecisionBody;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.format.SizePrefix;
+import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.state.ApplyProgress;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.codec.ByteWriter;

@@ -1,6 +1,5 @@
 package com.nivaro.velocity.processor.request;
 
-import com.nivaro.velocity.processor.state.Erasures;
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
@@ -18,6 +17,7 @@ import com.nivaro.velocity.processor.history.HistoryPageQuery;
 import com.nivaro.velocity.processor.history.HistoryQuery;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.ArchivedDecisions;
+import com.nivaro.velocity.processor.state.Erasures;
 import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.processor.window.WindowStore;
 import com.nivaro.velocity.protocol.ClusterLayout;
@@ -162,7 +162,9 @@ public final class ReadRequests {
         int keyOffset = RequestValidator.validateKey(body, RequestValidator.IDEMPOTENCY_KEY);
         String key = PackedText.read(new ByteReader(body.getArray(), keyOffset, body.getOffset() - keyOffset));
         return new OutcomeRead(
-                components.archivedDecisions(), components.erasures(), body.hasRemaining() ? body.readVarInt() : null,
+                components.archivedDecisions(),
+                components.erasures(),
+                body.hasRemaining() ? body.readVarInt() : null,
                 OutcomeKeys.listRecordKeys(key).toArray(byte[][]::new));
     }
 
@@ -215,7 +217,8 @@ public final class ReadRequests {
         @Override
         public @Nullable VelocityException findRefusal(byte[] @Nullable [] stored, long asOf) {
             return allWindows.isErased(allWindows.getWindows(streamId, keyIndex), key, 0)
- ? Erasures.createRefusal() : findKeyRefusal(allWindows.getSchema(), streamId, keyIndex);
+                    ? Erasures.createRefusal()
+                    : findKeyRefusal(allWindows.getSchema(), streamId, keyIndex);
         }
 
         @Override
@@ -234,9 +237,10 @@ public final class ReadRequests {
     private record ListingRead(PartitionComponents components, ListRequestBody request) implements HistoryRead {
         @Override
         public @Nullable VelocityException findRefusal(byte[] @Nullable [] stored, long asOf) {
-            return components.erasures().getTombstones().containsKey(request.streamId(), request.primaryKey(), 0) ? Erasures.createRefusal() : null;
+            return components.erasures().getTombstones().containsKey(request.streamId(), request.primaryKey(), 0)
+                    ? Erasures.createRefusal()
+                    : null;
         }
-
 
         @Override
         public HistoryQuery beginQuery() {
@@ -284,7 +288,6 @@ public final class ReadRequests {
             return components.erasures().getTombstones().containsKeyOf(key) ? Erasures.createRefusal() : null;
         }
 
-
         /** Until log time has expired the event, the next entry can lengthen its retention or decide on it. */
         @Override
         public boolean awaitsLogTime(byte[] @Nullable [] stored, long asOf) {
@@ -318,7 +321,10 @@ public final class ReadRequests {
 
     /** Finds no outcome of another stream than a given {@code streamId}, because the caller may have no role on it. */
     private record OutcomeRead(
-            ArchivedDecisions archivedDecisions, Erasures erasures, @Nullable Integer streamId, byte[][] keys) implements PreparedRead {
+            ArchivedDecisions archivedDecisions,
+            Erasures erasures,
+            @Nullable Integer streamId,
+            byte[][] keys) implements PreparedRead {
         @Override
         public byte[][] getRecordKeys() {
             return keys;
@@ -361,7 +367,6 @@ public final class ReadRequests {
         public @Nullable VelocityException findRefusal(byte[] @Nullable [] stored, long asOf) {
             return components.erasures().getTombstones().containsKeyOf(key) ? Erasures.createRefusal() : null;
         }
-
 
         @Override
         public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {

@@ -1,7 +1,5 @@
 package com.nivaro.velocity.processor.request;
 
-import com.nivaro.velocity.protocol.Tombstone;
-import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.definition.DecisionDefinition;
 import com.nivaro.velocity.processor.definition.DecisionTarget;
 import com.nivaro.velocity.processor.definition.FieldDefinition;
@@ -9,11 +7,13 @@ import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.DecisionBody;
 import com.nivaro.velocity.processor.format.RecordKeys;
+import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
@@ -233,17 +233,19 @@ public final class RequestValidator {
     }
 
     /**
- * The tombstone follows the last delta of its key in the log, so that a purge removes them all. The key's own partition has
- * checked the stream, which this one may not have yet.
- */
+     * The tombstone follows the last delta of its key in the log, so that a purge removes them all. The key's own partition has
+     * checked the stream, which this one may not have yet.
+     */
     public PreparedWrite prepareTombstone(ByteReader body) {
         Tombstone tombstone = Tombstone.read(body);
- long deltaSequence = body.readCounter();
- body.requireEnd();
- int source = tombstone.findPartition(partitionCount);
- if (components.inbox().getDeliveredSequence(source) < deltaSequence) {
-   throw new VelocityException(ErrorCode.OVERLOADED, "partition=%s lacks deltas of partition=%s from before the erasure".formatted(partition, source));
- }
+        long deltaSequence = body.readCounter();
+        body.requireEnd();
+        int source = tombstone.findPartition(partitionCount);
+        if (components.inbox().getDeliveredSequence(source) < deltaSequence) {
+            throw new VelocityException(
+                    ErrorCode.OVERLOADED,
+                    "partition=%s lacks deltas of partition=%s from before the erasure".formatted(partition, source));
+        }
         return prepareErasure(tombstone);
     }
 
@@ -252,7 +254,8 @@ public final class RequestValidator {
         if (tombstones.listEntries().size() >= Limits.MAX_TOMBSTONE_COUNT && !tombstones.contains(tombstone)) {
             throw new VelocityException(
                     ErrorCode.TOO_LARGE,
-                    "partition=%s has reached its limit of %s erased keys".formatted(partition, Limits.MAX_TOMBSTONE_COUNT));
+                    "partition=%s has reached its limit of %s erased keys"
+                            .formatted(partition, Limits.MAX_TOMBSTONE_COUNT));
         }
         return new PreparedErasure(tombstone);
     }

@@ -1,9 +1,9 @@
 package com.nivaro.velocity.processor.state;
 
-import com.nivaro.velocity.protocol.VelocityException;
-import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.processor.format.Tombstones;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Tombstone;
+import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 
@@ -12,7 +12,7 @@ public final class Erasures {
     private Tombstones tombstones = Tombstones.EMPTY;
 
     public static VelocityException createRefusal() {
-        return new VelocityException(ErrorCode.ERASED, "the primary key has been erased, and takes no further request");
+        return new VelocityException(ErrorCode.ERASED, "the primary key has been erased, and can never be used again");
     }
 
     public Tombstones getTombstones() {

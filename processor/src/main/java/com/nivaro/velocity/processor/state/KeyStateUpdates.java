@@ -1,8 +1,8 @@
 package com.nivaro.velocity.processor.state;
 
-import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.format.DecisionBody;
 import com.nivaro.velocity.processor.format.KeyStateRecord;
+import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.nio.ByteBuffer;

@@ -40,8 +40,8 @@ public record PartitionComponents(
         ApplyProgress progress = new ApplyProgress();
         digest.setWindows(new WindowProbes(windows, progress::getLogTime));
         Erasures erasures = new Erasures();
- windows.setTombstoneSource(erasures::getTombstones);
-return new PartitionComponents(
+        windows.setTombstoneSource(erasures::getTombstones);
+        return new PartitionComponents(
                 progress,
                 digest,
                 records,

@@ -15,7 +15,9 @@ public enum Access {
     /** Whoever may execute a decision may also look its outcome up. */
     READ_STREAM_OUTCOME(Role.READ.getBit() | Role.DECIDE.getBit(), "role read or decide"),
     /** A client that lists, exports or erases needs the feature level of the cluster. */
-    READ_ANY_STREAM(Role.READ.getBit() | Role.LIST.getBit() | Role.EXPORT.getBit() | Role.ERASE.getBit(), "role read on any stream"),
+    READ_ANY_STREAM(
+            Role.READ.getBit() | Role.LIST.getBit() | Role.EXPORT.getBit() | Role.ERASE.getBit(),
+            "role read on any stream"),
     READ_ANY_STREAM_OUTCOME(Role.READ.getBit() | Role.DECIDE.getBit(), "role read or decide on any stream"),
     WRITE_ANY_STREAM(Role.APPEND.getBit() | Role.DECIDE.getBit(), "role append or decide on any stream"),
     DECIDE_ON_ANY_STREAM(Role.DECIDE.getBit(), "role decide on any stream"),
@@ -36,7 +38,8 @@ public enum Access {
                 || this == READ_STREAM
                 || this == DECIDE_ON_STREAM
                 || this == LIST_STREAM
-                || this == EXPORT_STREAM || this == ERASE_IN_STREAM
+                || this == EXPORT_STREAM
+                || this == ERASE_IN_STREAM
                 || this == READ_STREAM_OUTCOME;
     }
 

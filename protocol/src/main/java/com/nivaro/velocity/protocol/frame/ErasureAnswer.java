@@ -1,10 +1,10 @@
 package com.nivaro.velocity.protocol.frame;
 
-import java.util.List;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.List;
 
 /**
  * The answer to {@link FrameType#ERASE} and {@link FrameType#ADD_TOMBSTONE}.
@@ -13,11 +13,15 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
  *     key contains the primary key, so that every partition needs the tombstone.
  */
 public record ErasureAnswer(Position position, Tombstone tombstone, List<Long> deltaSequences) {
- public static ErasureAnswer read(ByteReader answer, int partition) {
-        return new ErasureAnswer(Position.read(answer, partition), Tombstone.read(answer), answer.readList(ByteReader::readCounter));
+    public static ErasureAnswer read(ByteReader answer, int partition) {
+        return new ErasureAnswer(
+                Position.read(answer, partition), Tombstone.read(answer), answer.readList(ByteReader::readCounter));
     }
 
-    public static void write(ByteWriter answer, long epoch, long offset, Tombstone tombstone, List<Long> deltaSequences) {
- tombstone.write(answer.writeVarLong(epoch).writeVarLong(offset)).writeList(deltaSequences, (sequence, out) -> out.writeVarLong(sequence));
+    public static void write(
+            ByteWriter answer, long epoch, long offset, Tombstone tombstone, List<Long> deltaSequences) {
+        tombstone
+                .write(answer.writeVarLong(epoch).writeVarLong(offset))
+                .writeList(deltaSequences, (sequence, out) -> out.writeVarLong(sequence));
     }
 }

@@ -57,7 +57,14 @@ public enum FrameType {
             76, Kind.OWNER_WRITE, Target.EVERY_PARTITION, Effect.CHANGE, Clock.IGNORED, Access.ADMINISTER_CLUSTER),
 
     ERASE(140, Kind.FORWARDED_WRITE, Target.KEY, Effect.CHANGE, Clock.IGNORED, Access.ERASE_IN_STREAM, Feature.ERASURE),
-    ADD_TOMBSTONE(141, Kind.OWNER_WRITE, Target.EVERY_PARTITION, Effect.CHANGE, Clock.IGNORED, Access.ERASE_IN_STREAM, Feature.ERASURE),
+    ADD_TOMBSTONE(
+            141,
+            Kind.OWNER_WRITE,
+            Target.EVERY_PARTITION,
+            Effect.CHANGE,
+            Clock.IGNORED,
+            Access.ERASE_IN_STREAM,
+            Feature.ERASURE),
 
     READ_AGGREGATES(20, Kind.READ, Target.KEY, Effect.NONE, Clock.LIMITS_STALENESS, Access.READ_STREAM),
     READ_EVENT(21, Kind.READ, Target.KEY, Effect.NONE, Clock.LIMITS_STALENESS, Access.READ_STREAM),

@@ -55,7 +55,7 @@ public final class UnroutedRequest {
         int streamId = new ByteReader(input.getArray(), input.getOffset(), input.getRemaining()).readVarInt();
         stream = getElement(schema.streams(), streamId, "stream");
         if (type.getKind() == FrameType.Kind.READ || type == FrameType.ERASE) {
- body.writeVarLong(input.readVarInt());
+            body.writeVarLong(input.readVarInt());
         }
         switch (type) {
             case APPEND, APPEND_WITH_OUTCOME -> copyAppend(input);
@@ -68,7 +68,7 @@ public final class UnroutedRequest {
                 copyKey(input, key);
             }
             case ERASE -> copyKey(input, stream.keys().get(0));
-case READ_EVENT -> {
+            case READ_EVENT -> {
                 copyText(input, body, false);
                 copyKey(input, stream.keys().get(0));
             }

@@ -159,9 +159,13 @@ final class ApiHandler {
                 clock.labelAnswer(
                         client.readStateAsync(path.get(3), path.get(5), path.get(6), getReadOptions(target, clock)));
             case LIST_EVENTS -> listEvents(path.get(3), target, body, clock);
-            case ERASE -> client.eraseAsync(path.get(3), StrictJsonReader.parseBody(body, RequestBodies::readErasedKey),
-   ProcessPauses.shortenTimeout(target.getTimeout(DEFAULT_TIMEOUT_MILLIS), channel)).thenApply(ResultJson::describeErasure);
-case DECIDE -> decide(path.get(3), path.get(5), target, headers, body, channel, clock);
+            case ERASE ->
+                client.eraseAsync(
+                                path.get(3),
+                                StrictJsonReader.parseBody(body, RequestBodies::readErasedKey),
+                                ProcessPauses.shortenTimeout(target.getTimeout(DEFAULT_TIMEOUT_MILLIS), channel))
+                        .thenApply(ResultJson::describeErasure);
+            case DECIDE -> decide(path.get(3), path.get(5), target, headers, body, channel, clock);
             case FIND_OUTCOME ->
                 client.findOutcomeAsync(path.get(3), path.get(5), path.get(7), getReadOptions(target, clock))
                         .thenApply(outcome -> outcome.orElseThrow(() -> new VelocityException(

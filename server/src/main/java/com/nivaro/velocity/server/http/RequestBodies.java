@@ -111,10 +111,12 @@ final class RequestBodies {
     }
 
     static String readErasedKey(StrictJsonReader json) {
-        return getString(json.readObject("body", name -> switch (name) {
-            case "key" -> json.readString(name);
-            default -> throw createUnknownMemberError(name, "key");
-        }), "key");
+        return getString(
+                json.readObject("body", name -> switch (name) {
+                    case "key" -> json.readString(name);
+                    default -> throw createUnknownMemberError(name, "key");
+                }),
+                "key");
     }
 
     static DecisionRequest readDecision(StrictJsonReader json, String decision, String idempotencyKey) {

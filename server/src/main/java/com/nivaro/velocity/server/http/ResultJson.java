@@ -1,7 +1,5 @@
 package com.nivaro.velocity.server.http;
 
-import java.util.TreeMap;
-import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.client.Answer;
 import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.ClusterStatus;
@@ -18,6 +16,7 @@ import com.nivaro.velocity.client.StoredEvent;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.protocol.VelocityException;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.ByteArrayOutputStream;
@@ -26,6 +25,7 @@ import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;

@@ -19,7 +19,7 @@ enum Route {
     READ_EVENT(HttpMethod.GET, "/v1/streams/*/keys/*/*/events/*", "min_position max_staleness_ms"),
     LIST_EVENTS(HttpMethod.POST, "/v1/streams/*/events/list", "min_position max_staleness_ms"),
     ERASE(HttpMethod.POST, "/v1/streams/*/keys/erase", ""),
-READ_STATE(HttpMethod.GET, "/v1/streams/*/keys/*/*/state", "min_position max_staleness_ms"),
+    READ_STATE(HttpMethod.GET, "/v1/streams/*/keys/*/*/state", "min_position max_staleness_ms"),
     DECIDE(HttpMethod.POST, "/v1/streams/*/decisions/*", "min_position"),
     FIND_OUTCOME(HttpMethod.GET, "/v1/streams/*/decisions/*/outcomes/*", "min_position max_staleness_ms"),
     READ_OUTCOMES(HttpMethod.GET, "/v1/streams/*/outcomes", "after limit skip_expired min_position max_staleness_ms"),

@@ -34,7 +34,7 @@ final class RouteAccess {
             case APPEND, APPEND_BATCH -> Access.APPEND_TO_STREAM;
             case READ_KEY, READ_KEYS, READ_EVENT, READ_STATE, READ_OUTCOMES -> Access.READ_STREAM;
             case LIST_EVENTS -> Access.LIST_STREAM;
- case ERASE -> Access.ERASE_IN_STREAM;
+            case ERASE -> Access.ERASE_IN_STREAM;
             case DECIDE -> Access.DECIDE_ON_STREAM;
             case FIND_OUTCOME -> Access.READ_STREAM_OUTCOME;
             case STATUS, METRICS, LIST_STREAMS -> Access.READ_ANY_STREAM;
@@ -72,9 +72,10 @@ final class RouteAccess {
         if (access == Access.ADMINISTER_CLUSTER) {
             // The path is left out, because a route could have a key in it.
             security.recordAdminAction(
-                    caller, describeOperation(route), request.method().name()); } else if (route == Route.ERASE) {
- security.recordAdminAction(caller, describeOperation(route), "stream=" + stream);
- }
+                    caller, describeOperation(route), request.method().name());
+        } else if (route == Route.ERASE) {
+            security.recordAdminAction(caller, describeOperation(route), "stream=" + stream);
+        }
         return caller;
     }
 

@@ -268,7 +268,7 @@ class AuthorizationTest {
             case APPEND_TO_STREAM -> Set.of("append", "stream-admin", "not-admin");
             case READ_STREAM -> Set.of("read", "stream-admin", "not-admin");
             case DECIDE_ON_STREAM -> Set.of("decide", "stream-admin", "not-admin");
-            case LIST_STREAM, EXPORT_STREAM -> Set.of("stream-admin");
+            case LIST_STREAM, EXPORT_STREAM, ERASE_IN_STREAM -> Set.of("stream-admin");
             case READ_STREAM_OUTCOME -> Set.of("read", "decide", "stream-admin", "not-admin");
             case READ_ANY_STREAM -> Set.of("read", "stream-admin", "other-stream", "not-admin");
             case READ_ANY_STREAM_OUTCOME -> Set.of("read", "decide", "stream-admin", "other-stream", "not-admin");

@@ -96,6 +96,8 @@ class OpenApiTest {
         exerciseReads();
         post("/events", formatEvent("listed", "listed", 1, "")).requireOk();
         post("/events/list", "{'key':'listed','limit':1}").requireOk();
+        post("/keys/erase", "{'key':'listed'}").requireOk();
+        post("/events/list", "{'key':'listed'}").requireProblem(410, "erased", "has been erased");
         for (String path :
                 List.of("/v1/status", "/v1/streams", "/healthz", "/readyz", "/metrics", "/openapi.json", "/")) {
             InProcessCluster.waitUntil(path, () -> getPath(path).status() == 200);

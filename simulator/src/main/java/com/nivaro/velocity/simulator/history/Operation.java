@@ -72,6 +72,14 @@ public sealed interface Operation {
         }
     }
 
+    /** Erases a card in its own partition. The history checker does not model its effect. */
+    record Erase(String card) implements Write {
+        @Override
+        public String getRoutingKey() {
+            return card;
+        }
+    }
+
     /** The second step of a refund, or if {@code isDropped} of a decision that every schema change drops. */
     record Refund(int idempotencyKey, String card, int eventId, long amount, boolean isDropped) implements Write {
         public Refund(int idempotencyKey, String card, int eventId, long amount) {

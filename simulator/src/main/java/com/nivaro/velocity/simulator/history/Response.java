@@ -95,7 +95,7 @@ public sealed interface Response {
             @Nullable Features features)
             implements Answer, HasAggregates {}
 
-    /** Answers an {@link Operation.ExpiringAppend}. */
+    /** Answers an {@link Operation.ExpiringAppend} or an {@link Operation.Erase}. */
     record Stored(Position position, boolean isDuplicate) implements Answer {}
 
     /** Answers a bind; {@code isNew} if this attempt created the binding. */

@@ -17,6 +17,7 @@ import com.nivaro.velocity.protocol.frame.BindingAnswer;
 import com.nivaro.velocity.protocol.frame.DecisionAnswer;
 import com.nivaro.velocity.protocol.frame.DecisionRequestBody;
 import com.nivaro.velocity.protocol.frame.EncodedOutcome;
+import com.nivaro.velocity.protocol.frame.ErasureAnswer;
 import com.nivaro.velocity.protocol.frame.FeatureRequest;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.RequestFlags;
@@ -104,6 +105,7 @@ public final class WireFormat {
             case AccountWrite(AccountRequest request) ->
                 request instanceof AccountRequest.Charge ? FrameType.APPEND : FrameType.DECIDE;
             case Bind _ -> FrameType.BIND;
+            case Operation.Erase _ -> FrameType.ERASE;
             case Refund _ -> FrameType.DECIDE;
             case ReadAggregates _, AccountRead _ -> FrameType.READ_AGGREGATES;
             case ReadEvent _ -> FrameType.READ_EVENT;
@@ -128,6 +130,7 @@ public final class WireFormat {
             case AccountWrite(AccountRequest request) -> AccountWireFormat.writeRequest(request, writer);
             case AccountRead read -> AccountWireFormat.writeRead(read, writeBounds(read.bounds(), writer));
             case Bind bind -> writeRefund(bind.refund(), writer);
+            case Operation.Erase(String card) -> PackedText.write(writer.writeVarLong(STREAM), card);
             case Refund refund -> writeRefund(refund, writer);
             case ReadAggregates read -> {
                 int merchantFlag = read.isMerchant() ? 1 : 0;
@@ -168,6 +171,8 @@ public final class WireFormat {
             case AccountWrite(AccountRequest request) -> AccountWireFormat.readOutcome(request, partition, reader);
             case AccountRead _ ->
                 new AccountValues(readHeader(partition, reader), AccountWireFormat.readValues(reader));
+            case Operation.Erase _ ->
+                new Stored(ErasureAnswer.read(reader, partition).position(), false);
             case Bind _ -> {
                 BindingAnswer answer = BindingAnswer.read(reader, partition);
                 yield new Bound(answer.position(), answer.isNew());
