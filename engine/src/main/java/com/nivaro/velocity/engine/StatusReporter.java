@@ -36,6 +36,10 @@ final class StatusReporter {
             counters.merge("key_count", replica.getState().getKeyCount(), Long::sum);
             counters.merge("outbox_bytes", replica.getState().getOutboxBytes(), Long::sum);
             counters.merge("uncheckpointed_bytes", replica.getState().getUncheckpointedBytes(), Long::sum);
+            int unpurgedCount = replica.getReplicaState().getCheckpointer().countUnpurgedKeys();
+            if (unpurgedCount > 0) {
+                counters.merge(ShardStatus.UNPURGED_ERASURE_COUNT, (long) unpurgedCount, Long::sum);
+            }
             long timeMillis =
                     Math.max(replica.getState().getLogTime(), context.clock().getTimeMillis());
             if (replica.getRaft().isOwner() && replica.getState().refusesAnyDecision(timeMillis)) {

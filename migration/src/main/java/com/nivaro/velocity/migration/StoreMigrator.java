@@ -5,6 +5,7 @@ import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
 import com.nivaro.velocity.storage.checkpoint.Manifest;
 import com.nivaro.velocity.storage.checkpoint.Manifest.WindowSegment;
 import com.nivaro.velocity.storage.checkpoint.PartitionPaths;
+import com.nivaro.velocity.storage.checkpoint.PurgeState;
 import com.nivaro.velocity.storage.checkpoint.StoredCheckpoint;
 import com.nivaro.velocity.storage.checkpoint.V010Migration;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
@@ -133,7 +134,8 @@ public final class StoreMigrator implements V010Migration {
                 original.sequence(),
                 windowSegments,
                 history,
-                point == null ? null : new StoredCheckpoint(point, original.metadata()));
+                point == null ? null : new StoredCheckpoint(point, original.metadata()),
+                PurgeState.NONE);
     }
 
     private synchronized void acquireSpace(int partition, Path source, Path root, long byteCount) throws IOException {

@@ -39,6 +39,7 @@ import com.nivaro.velocity.processor.state.CheckpointMetadata;
 import com.nivaro.velocity.processor.state.EventExpiry;
 import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.processor.state.PartitionLineage;
+import com.nivaro.velocity.processor.state.PurgeBounds;
 import com.nivaro.velocity.processor.state.TimeSteps;
 import com.nivaro.velocity.protocol.LostOffsets;
 import com.nivaro.velocity.protocol.SchemaReadiness;
@@ -63,6 +64,7 @@ public final class PartitionState implements AutoCloseable {
     private final CheckpointMetadata metadata;
     private final EntryApplier applier;
     private final HeldAnswers heldAnswers;
+    private final PurgeBounds purgeBounds;
     private RequestValidator validator;
     private ReadRequests reads;
     private DeltaEstimator deltaEstimator;
@@ -93,6 +95,7 @@ public final class PartitionState implements AutoCloseable {
         featureParser = new FeatureRequestParser(getSchema());
         StreamAppliers streams = new StreamAppliers(components);
         heldAnswers = new HeldAnswers(components.archivedDecisions());
+        purgeBounds = new PurgeBounds(components, partitionCount);
         applier =
                 new EntryApplier(components, streams, CommandHandlers.createHandlers(components, streams, heldAnswers));
     }
@@ -422,7 +425,7 @@ public final class PartitionState implements AutoCloseable {
                         .toList(),
                 components.windows().beginCheckpoint(getLogTime()),
                 metadata.captureState(components),
-                EventExpiry.create(components),
+                EventExpiry.create(components, purgeBounds.createPurge()),
                 components.digest().takeTrail());
     }
 
@@ -455,6 +458,11 @@ public final class PartitionState implements AutoCloseable {
     /** Makes {@link #sweep} complete a snapshot of the windows without waiting for inputs, which shortens the next start. */
     public void requestWindowSnapshot() {
         components.windows().getSnapshots().requestPass();
+    }
+
+    /** See {@code WindowSnapshots#requirePassFrom}. */
+    public void requireWindowSnapshotFrom(long logTime) {
+        components.windows().getSnapshots().requirePassFrom(logTime);
     }
 
     /** Returns whether {@link #requestWindowSnapshot} needs further sweeps, and checkpoints between them. */

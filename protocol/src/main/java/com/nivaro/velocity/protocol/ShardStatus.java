@@ -18,6 +18,9 @@ public record ShardStatus(List<Replica> replicas, Map<String, Long> counters) {
     /** The counter with a node's estimate of cluster time. One shard reports it, while that time is known. */
     public static final String CLUSTER_TIME_MILLIS = "cluster_time_ms";
 
+    /** The counter of the erased keys that a node's files may still have, once per replica. Absent if there are none. */
+    public static final String UNPURGED_ERASURE_COUNT = "unpurged_erasure_count";
+
     /**
      * One replica of a partition.
      *

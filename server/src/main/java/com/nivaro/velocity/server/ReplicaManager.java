@@ -4,6 +4,7 @@ import com.nivaro.velocity.engine.host.RecoveredPartition;
 import com.nivaro.velocity.engine.host.RestoredCheckpoint;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.raft.log.RecoveredLog;
 import com.nivaro.velocity.server.backup.BackupServer;
 import com.nivaro.velocity.server.config.NodeConfig;
@@ -28,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +40,12 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicaManager implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaManager.class);
+
+    /**
+     * The log keeps the entries of a deleted replica until it overwrites them, and this node learns of no later erasure there. So the
+     * log is purged this long after a deletion, and after a start, which may have followed one. The delay lets a rebalance end first.
+     */
+    private static final long LOG_PURGE_DELAY_NANOS = TimeUnit.HOURS.toNanos(12);
 
     /** What the replicas of a node share. */
     record Storage(
@@ -62,6 +70,8 @@ final class ReplicaManager implements AutoCloseable {
 
     private final AtomicBoolean isUpdateQueued = new AtomicBoolean();
     private volatile ClusterLayout layout;
+    private boolean isLogPurgeScheduled = true;
+    private long logPurgeNanos = MonotonicClock.nanoTime() + LOG_PURGE_DELAY_NANOS;
 
     ReplicaManager(NetworkContext context, Storage storage, List<ShardThread> shards) {
 
@@ -119,6 +129,10 @@ final class ReplicaManager implements AutoCloseable {
 
     private void updateReplicas() {
         stoppedPartitions.removeIf(this::tryDeleteFiles);
+        if (isLogPurgeScheduled && MonotonicClock.nanoTime() - logPurgeNanos >= 0) {
+            isLogPurgeScheduled = false;
+            storage.log.beginPurge();
+        }
         ClusterLayout current = layout;
         for (int partition = 0; partition < current.getPartitionCount() && !thread.isShutdown(); partition++) {
             ShardThread actual = shardsByPartition.get(partition);
@@ -166,6 +180,10 @@ final class ReplicaManager implements AutoCloseable {
             return false;
         }
         LOGGER.info("node {} has deleted its replica of partition {}", config.nodeId(), partition);
+        if (!isLogPurgeScheduled) {
+            isLogPurgeScheduled = true;
+            logPurgeNanos = MonotonicClock.nanoTime() + LOG_PURGE_DELAY_NANOS;
+        }
         shardsByPartition.remove(partition);
         deletingPartitions.remove(partition);
         return true;
@@ -177,6 +195,7 @@ final class ReplicaManager implements AutoCloseable {
         ReplicaStorage files = new ReplicaStorage(
                 Objects.requireNonNull(storage.checkpoints.partitions().get(partition)),
                 shard.getLog().openPartition(partition),
+                storage.log::beginPurge,
                 storage.threads,
                 storage.transfers,
                 storage.backups,

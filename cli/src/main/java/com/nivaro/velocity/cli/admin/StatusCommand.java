@@ -30,8 +30,9 @@ public final class StatusCommand extends ClientCommand {
                     .formatted(status.getPendingSchemaVersion());
         }
         heading += status.nodes().stream()
-                .flatMap(node -> new NodeConditions(node.id(), node.counters()).listForecasts().stream())
-                .map(forecast -> forecast + "\n")
+                .map(node -> new NodeConditions(node.id(), node.counters()))
+.flatMap(node -> Stream.concat(node.listForecasts().stream(), node.listPurgeNotes().stream()))
+.map(note -> note + "\n")
                 .collect(Collectors.joining());
         return new Output(
                 ResultJson.toJson(status),

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.client.admin;
 
+import com.nivaro.velocity.protocol.ShardStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -77,7 +78,13 @@ public record NodeConditions(int nodeId, Map<String, Long> counters) {
         return forecasts;
     }
 
-    /** Returns why this node and {@code peer} cannot serve together, apart from their own problems. */
+    /** Returns the progress of the removal of erased keys, which is no problem. */
+public List<String> listPurgeNotes() {
+long erasureCount = getCounter(ShardStatus.UNPURGED_ERASURE_COUNT);
+return erasureCount == 0 ? List.of() : List.of("node %s has yet to remove %s erased key(s) from the files of its replicas".formatted(nodeId, erasureCount));
+}
+
+/** Returns why this node and {@code peer} cannot serve together, apart from their own problems. */
     public List<String> listPairProblems(NodeConditions peer) {
         List<String> problems = new ArrayList<>(listLinkProblems(peer));
         problems.addAll(peer.listLinkProblems(this));

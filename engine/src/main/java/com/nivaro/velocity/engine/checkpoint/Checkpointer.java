@@ -75,6 +75,11 @@ public final class Checkpointer {
         return checkpointIndex;
     }
 
+    /** Returns the number of erased keys that this replica's files may still have. */
+    public int countUnpurgedKeys() {
+        return state.getTombstones().countAfter(storage.getPurgedOffset());
+    }
+
     public boolean isBehind() {
         long limitBytes = MAX_BACKLOG_CHECKPOINTS * context.config().options().checkpointBytes();
         return state.getUncheckpointedBytes() > Math.max(MIN_BACKLOG_LIMIT_BYTES, limitBytes);
@@ -115,6 +120,7 @@ public final class Checkpointer {
             running = true;
             startedCount = Math.min(startedCount + 1, STAGGERED_CHECKPOINT_COUNT);
             startNanos = nowNanos;
+            state.requireWindowSnapshotFrom(storage.computePurgeWindowTime());
             unwritten = new FrozenCheckpoint(raft.getAppliedPoint(), state.beginCheckpoint());
             scheduleCheckpoint(context.random().nextDouble(0.9, 1), nowNanos);
         }

@@ -99,6 +99,16 @@ public final class TrackedStorage implements PartitionStorage {
     }
 
     @Override
+    public long getPurgedOffset() {
+        return storage.getPurgedOffset();
+    }
+
+    @Override
+    public long computePurgeWindowTime() {
+        return storage.computePurgeWindowTime();
+    }
+
+    @Override
     public long getRequestedCheckpointIndex() {
         return storage.getRequestedCheckpointIndex();
     }

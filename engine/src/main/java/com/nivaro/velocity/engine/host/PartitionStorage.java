@@ -50,6 +50,16 @@ public interface PartitionStorage {
         return 0;
     }
 
+    /** Returns the offset up to which erased keys have left this replica's files. */
+    default long getPurgedOffset() {
+        return Long.MAX_VALUE;
+    }
+
+    /** Returns the log time from which the removal of erased keys needs a snapshot of the windows, or 0. */
+    default long computePurgeWindowTime() {
+        return 0;
+    }
+
     /** See {@code RaftHost#saveReplica}. It must not run at the same time as {@link #fetchCheckpoint}. */
     void saveReplica(long firstIndex, LogPosition end, Consumer<Boolean> callback);
 

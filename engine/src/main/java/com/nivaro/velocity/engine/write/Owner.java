@@ -171,11 +171,12 @@ public final class Owner {
             addCompletedWrites(nowNanos);
         }
         // During a shortage writes are refused, so only this command advances log time, which frees window memory.
-        // On an idle partition it lets expired events leave the disk, and time complete a pending version.
+        // On an idle partition it lets expired and erased events leave the disk, and time complete a pending version.
         if (nowNanos >= nextDigestNanos
                 && (state.getOffset() > digestOffset
                         || host.getResourceShortage() != null
                         || state.hasRetention()
+                        || checkpointer.countUnpurgedKeys() > 0
                         || state.hasUnprovenOutcomes()
                         || (state.getLogTime() > 0 && clock.getTimeMillis() - proposer.getLogTime() > MAX_IDLE_MILLIS)
                         || state.getSchema().isPending())) {

@@ -67,6 +67,11 @@ public final class WindowSnapshots {
     private long bytesPerMillisecond;
     private long sliceLogTime;
 
+    private long requiredStartTime;
+
+    /** The rate of a pass that {@link #requirePassFrom} waits for, and otherwise 0. */
+    private long requiredBytesPerMillisecond;
+
     /** The number of key names whose snapshot {@linkplain CompleteSnapshot#isAhead is ahead}. */
     private int aheadCount;
 
@@ -82,6 +87,14 @@ public final class WindowSnapshots {
         hasCheckedRetention = true;
         isOverdue = hasTables;
         startPass();
+    }
+
+    /**
+     * From the next checkpoint after {@code logTime}, lets passes follow log time even without inputs, until one is complete
+     * that began at or after that time. The window files that expire by then are thus deleted on an idle partition too.
+     */
+    public void requirePassFrom(long logTime) {
+        requiredStartTime = logTime;
     }
 
     public boolean isRequestedPassRunning() {
@@ -145,7 +158,14 @@ public final class WindowSnapshots {
         if (pendingKeys.isEmpty()) {
             startPass();
         }
-        return streamSnapshots().mapToLong(snapshot -> snapshot.startTime).min().orElse(logTime);
+        long startTime = streamSnapshots()
+                .mapToLong(snapshot -> snapshot.startTime)
+                .min()
+                .orElse(logTime);
+        requiredBytesPerMillisecond = startTime < requiredStartTime && requiredStartTime <= logTime
+                ? Math.max(MIN_BYTES_PER_MILLISECOND, computeAllocatedBytes() / MAX_PASS_MILLIS)
+                : 0;
+        return startTime;
     }
 
     /** Does a bounded part of the pass, and returns whether more is due. */
@@ -157,7 +177,9 @@ public final class WindowSnapshots {
                 startPass();
             }
         }
-        if (logTime != sliceLogTime && !pendingKeys.isEmpty() && hasRecordFormats.getAsBoolean()) {
+        if (requiredBytesPerMillisecond > 0) {
+            timedBytes += requiredBytesPerMillisecond * Math.clamp(logTime - sliceLogTime, 0, MAX_PASS_MILLIS);
+        } else if (logTime != sliceLogTime && !pendingKeys.isEmpty() && hasRecordFormats.getAsBoolean()) {
             timedBytes = Math.min(
                     timedBytes
                             + bytesPerMillisecond * (long) Math.clamp(logTime - sliceLogTime, 0, MAX_TIME_STEP_MILLIS),
@@ -237,7 +259,9 @@ public final class WindowSnapshots {
     private boolean isDue() {
         return !pendingKeys.isEmpty()
                 && (getPassInputBytes() > INPUT_BYTES_PER_SNAPSHOT_BYTE * passBytes
-                        || timedBytes > passBytes
+                        || (timedBytes > passBytes
+                                && (requiredBytesPerMillisecond == 0
+                                        || inputLog.getInputBytes() < MAX_OVERDUE_INPUT_BYTES))
                         || (isOverdue && inputLog.getInputBytes() < MAX_OVERDUE_INPUT_BYTES));
     }
 }

@@ -21,7 +21,8 @@ public record RecordExpiry(
         long trimmedOutboxOffset,
         List<Stream> streams,
         Set<Integer> shortenedStreamIds,
-        boolean allowsRewrites) {
+        boolean allowsRewrites,
+        RecordPurge purge) {
     /** How long after its {@code as_of} a first answer is replayed. */
     public static final long ANSWER_RETENTION_MILLIS = TimeUnit.HOURS.toMillis(24);
 
@@ -63,6 +64,23 @@ public record RecordExpiry(
 
     public RecordExpiry(long logTime, long expiredAnswerTime, long trimmedOutboxOffset, List<Stream> streams) {
         this(logTime, expiredAnswerTime, trimmedOutboxOffset, streams, Set.of(), true);
+    }
+
+    public RecordExpiry(
+            long logTime,
+            long expiredAnswerTime,
+            long trimmedOutboxOffset,
+            List<Stream> streams,
+            Set<Integer> shortenedStreamIds,
+            boolean allowsRewrites) {
+        this(
+                logTime,
+                expiredAnswerTime,
+                trimmedOutboxOffset,
+                streams,
+                shortenedStreamIds,
+                allowsRewrites,
+                RecordPurge.NONE);
     }
 
     public Stream getStream(int streamId) {

@@ -84,6 +84,15 @@ public final class Tombstones {
         return entries;
     }
 
+    /** Returns the number of entries whose offset exceeds {@code offset}. */
+    public int countAfter(long offset) {
+        int count = 0;
+        while (count < entries.size() && entries.get(entries.size() - 1 - count).offset() > offset) {
+            count++;
+        }
+        return count;
+    }
+
     public boolean contains(Tombstone tombstone) {
         for (int slot = findFirstSlot(tombstone.keyHash()); hasKeyHash(slot, tombstone.keyHash()); slot++) {
             if (entries.get((int) index[slot]).tombstone().equals(tombstone)) {

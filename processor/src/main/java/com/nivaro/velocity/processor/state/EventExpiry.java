@@ -1,12 +1,13 @@
 package com.nivaro.velocity.processor.state;
 
 import com.nivaro.velocity.processor.format.RecordExpiry;
+import com.nivaro.velocity.processor.format.RecordPurge;
 
 /** Computes the {@link RecordExpiry} of a checkpoint, once when it begins. */
 public final class EventExpiry {
     private EventExpiry() {}
 
-    public static RecordExpiry create(PartitionComponents components) {
+    public static RecordExpiry create(PartitionComponents components, RecordPurge purge) {
         ApplyProgress progress = components.progress();
         RetentionHorizon horizon = progress.getHorizon();
         long logTime = progress.getLogTime();
@@ -25,6 +26,7 @@ public final class EventExpiry {
                                         logTime))
                         .toList(),
                 horizon.takeShortenedStreamIds(),
-                components.windows().getRules().isActive());
+                components.windows().getRules().isActive(),
+                purge);
     }
 }

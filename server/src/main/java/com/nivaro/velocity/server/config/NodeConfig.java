@@ -8,6 +8,7 @@ import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.input.StrictText;
 import com.nivaro.velocity.protocol.upgrade.FeatureLevels;
+import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
 import com.nivaro.velocity.storage.wal.WalOptions;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
@@ -44,6 +45,7 @@ public record NodeConfig(
         long filterBudgetBytes,
         long walSizeLimitBytes,
         long scrubIntervalMillis,
+        long purgeIntervalMillis,
         long shutdownDelayMillis,
         long clockToleranceMillis,
         long failureTimeoutMillis,
@@ -88,6 +90,7 @@ public record NodeConfig(
             "filter_budget",
             "wal_size_limit",
             "scrub_interval",
+            "purge_interval",
             "shutdown_delay",
             "failure_timeout",
             "clock_tolerance");
@@ -139,6 +142,9 @@ public record NodeConfig(
                 root.hasKey("scrub_interval")
                         ? root.getDurationMillis("scrub_interval")
                         : Duration.ofDays(1).toMillis(),
+                root.hasKey("purge_interval")
+                        ? root.getDurationMillis("purge_interval")
+                        : CheckpointOptions.DEFAULT_PURGE_INTERVAL_MILLIS,
                 root.hasKey("shutdown_delay")
                         ? root.getDurationMillis("shutdown_delay")
                         : DEFAULT_SHUTDOWN_DELAY_MILLIS,

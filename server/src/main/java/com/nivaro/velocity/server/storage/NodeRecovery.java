@@ -66,9 +66,10 @@ public final class NodeRecovery {
                         layout.getNodes().size()));
         long releaseBytes = config.memoryBudgetBytes() - config.memoryBudgetBytes() / DICTIONARY_HEADROOM_DIVISOR;
         return CheckpointOptions.createPaced(
-                layout.getPartitionCount(),
-                Math.ceilDiv(config.memoryBudgetBytes(), DICTIONARY_BUDGET_DIVISOR * replicaCount),
-                () -> NativeMemory.getAllocatedBytes() > releaseBytes);
+                        layout.getPartitionCount(),
+                        Math.ceilDiv(config.memoryBudgetBytes(), DICTIONARY_BUDGET_DIVISOR * replicaCount),
+                        () -> NativeMemory.getAllocatedBytes() > releaseBytes)
+                .withPurgeInterval(config.purgeIntervalMillis());
     }
 
     /** Opens the stores of {@code partitions} without their states, and deletes those of replicas that have moved away. */

@@ -13,6 +13,7 @@ import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.server.backup.BackupServer;
+import com.nivaro.velocity.storage.checkpoint.StorePurge;
 import com.nivaro.velocity.storage.file.BatchReads;
 import com.nivaro.velocity.storage.file.DeferredReads;
 import java.io.IOException;
@@ -43,7 +44,8 @@ public final class ReplicaStorage implements PartitionStorage {
         SAVE("save the entries that a later timeline replaces"),
         LOOKUP("read stored records"),
         FLAGS("store the result of a comparison of replicas"),
-        MAINTENANCE("merge stored records");
+        MAINTENANCE("merge stored records"),
+        CLEANUP("complete the removal of erased keys");
 
         final String description;
 
@@ -63,6 +65,7 @@ public final class ReplicaStorage implements PartitionStorage {
     private final StoredPartition stored;
     private final Set<ReplicaFlag> recoveredFlags;
     private final LogStorage log;
+    private final StorePurge.LogPurge logPurge;
     private final StorageThreads threads;
     private final CheckpointTransfers transfers;
     private final GivenUpReplicas givenUp;
@@ -71,6 +74,7 @@ public final class ReplicaStorage implements PartitionStorage {
     private final Map<Work, String> failuresByWork = new ConcurrentSkipListMap<>();
     private final FetchProgress fetchProgress = new FetchProgress();
     private final AtomicBoolean isMaintaining = new AtomicBoolean();
+    private final AtomicBoolean isCleaning = new AtomicBoolean();
     private final Set<Work> scheduledRetries = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean lacksDictionaries = new AtomicBoolean(true);
     private volatile long nextMaintenanceNanos = MonotonicClock.nanoTime();
@@ -78,6 +82,7 @@ public final class ReplicaStorage implements PartitionStorage {
     public ReplicaStorage(
             StoredPartition stored,
             LogStorage log,
+            StorePurge.LogPurge logPurge,
             StorageThreads threads,
             CheckpointTransfers transfers,
             BackupServer backups,
@@ -86,6 +91,7 @@ public final class ReplicaStorage implements PartitionStorage {
         this.stored = stored;
         recoveredFlags = stored.store().getFlagFiles().readFlags();
         this.log = log;
+        this.logPurge = logPurge;
         this.threads = threads;
         this.transfers = transfers;
         this.givenUp = givenUp;
@@ -239,6 +245,16 @@ public final class ReplicaStorage implements PartitionStorage {
     }
 
     @Override
+    public long getPurgedOffset() {
+        return stored.store().getPurge().getPurgedOffset();
+    }
+
+    @Override
+    public long computePurgeWindowTime() {
+        return stored.store().getPurge().computeWindowTime();
+    }
+
+    @Override
     public void saveReplica(long firstIndex, LogPosition end, Consumer<Boolean> callback) {
         threads.fetchPool.execute(() -> {
             boolean isSaved = tryRun(Work.SAVE, () -> givenUp.saveReplica(stored, log, shardExecutor, firstIndex, end));
@@ -290,10 +306,25 @@ public final class ReplicaStorage implements PartitionStorage {
             nextMaintenanceNanos = startNanos + MAINTENANCE_RETRY_FACTOR * (MonotonicClock.nanoTime() - startNanos);
             scheduleRetry(Work.MAINTENANCE, this::startMaintenance);
         }
+        if (stored.store().getPurge().needsCleanup() && isCleaning.compareAndSet(false, true)) {
+            runCleanup();
+        }
         if (hasRun != null && hasRun) {
             submitMaintenance();
         } else {
             isMaintaining.set(false);
+        }
+    }
+
+    /** It mostly waits for other threads, so it polls. */
+    private void runCleanup() {
+        if (stored.store().isClosed()
+                || Boolean.TRUE.equals(
+                        tryCompute(Work.CLEANUP, () -> stored.store().getPurge().tryCompleteCleanup(logPurge)))) {
+            isCleaning.set(false);
+        } else {
+            CompletableFuture.delayedExecutor(RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, threads.lookupPool)
+                    .execute(this::runCleanup);
         }
     }
 

@@ -116,6 +116,6 @@ final class LookupFailureTest {
     @SuppressWarnings("NullAway") // A lookup uses neither the log nor transfers or saved replicas.
     private static ReplicaStorage createReplica(PartitionStore store, StorageThreads threads, BackupServer backups) {
         return new ReplicaStorage(
-                new StoredPartition(0, 1, SCHEMA, store), null, threads, null, backups, null, Runnable::run);
+                new StoredPartition(0, 1, SCHEMA, store), null, null, threads, null, backups, null, Runnable::run);
     }
 }

@@ -24,9 +24,15 @@ import org.jspecify.annotations.Nullable;
  * @param directory has the files of {@code history}
  * @param newest a checkpoint that has every record of {@code history}. The sender's must continue it.
  * @param hasOwnRecords whether some records come from the receiver's store
+ * @param purgedOffset see {@link PurgeState}
  */
 record CatchUpBase(
-        Path directory, HistoryState history, StoredCheckpoint newest, TailStart start, boolean hasOwnRecords) {
+        Path directory,
+        HistoryState history,
+        StoredCheckpoint newest,
+        TailStart start,
+        boolean hasOwnRecords,
+        long purgedOffset) {
     static final String FILE_NAME = "progress";
     private static final int FORMAT_VERSION = 1;
 
@@ -64,7 +70,8 @@ record CatchUpBase(
                             HistoryState.read(in),
                             StoredCheckpoint.read(in),
                             TailStart.read(in),
-                            in.readBoolean())
+                            in.readBoolean(),
+                            in.readCounter())
                     : null;
         } catch (DamagedStoreException | MalformedDataException _) {
             return null;
@@ -83,7 +90,11 @@ record CatchUpBase(
         start.write(out);
         Path temporaryPath = directory.resolve(FILE_NAME + ".tmp");
         ChunkFile.writeChunks(
-                temporaryPath, List.of(out.writeBoolean(hasOwnRecords).toByteArray()), pacer);
+                temporaryPath,
+                List.of(out.writeBoolean(hasOwnRecords)
+                        .writeVarLong(purgedOffset)
+                        .toByteArray()),
+                pacer);
         Directories.syncPath(directory);
         Directories.renameDurably(temporaryPath, directory.resolve(FILE_NAME));
     }
@@ -94,7 +105,8 @@ record CatchUpBase(
                 history,
                 Objects.requireNonNull(manifest.checkpoint()),
                 new TailStart(manifest.getIndex(), Map.of(), isOwnStore).withEvents(history.segments()),
-                isOwnStore);
+                isOwnStore,
+                manifest.purge().purgedOffset());
     }
 
     private static long countBytes(HistoryState history) {

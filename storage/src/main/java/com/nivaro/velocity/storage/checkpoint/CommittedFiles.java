@@ -189,7 +189,7 @@ final class CommittedFiles implements AutoCloseable {
 
     private void deleteObsoleteFiles(StoreDirectory current, Manifest content) throws IOException {
         for (Path path : current.listObsoleteFiles(content)) {
-            context.fileDeleter().discardPath(path);
+            context.fileDeleter().discardPath(path, content.purge().isRunning());
         }
     }
 

@@ -69,15 +69,30 @@ final class DeferredFileDeleter implements AutoCloseable {
      * have another hard link, so a reader that still has one open can find any content.
      */
     void discardPath(Path path) throws IOException {
+        discardPath(path, false);
+    }
+
+    /** The same. If the file {@code mayHaveErasedKey}, no part of its content stays in a file that overwrites it. */
+    void discardPath(Path path, boolean mayHaveErasedKey) throws IOException {
         try {
             Path target = directory.resolve(Long.toUnsignedString(random.nextLong()));
-            if (!spareFiles.tryAddFile(path, target)) {
+            if (!spareFiles.tryAddFile(path, target, mayHaveErasedKey)) {
                 Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
                 executor.execute(this::deleteContent);
             }
         } catch (IOException absentOrDiskFull) {
             Directories.deleteRecursively(path);
         }
+    }
+
+    /** Returns the discarded paths that have been neither deleted nor reused. */
+    List<Path> listDiscardedPaths() throws IOException {
+        return Directories.listChildren(directory);
+    }
+
+    /** Repeats the deletions that have failed. */
+    void requestPass() {
+        executor.execute(this::deleteContent);
     }
 
     /** Deletes the spare files that are too old, or exceed {@code limitBytes} together. */

@@ -31,7 +31,8 @@ public record Manifest(
         long sequence,
         List<WindowSegment> windowSegments,
         HistoryState history,
-        @Nullable StoredCheckpoint checkpoint) {
+        @Nullable StoredCheckpoint checkpoint,
+        PurgeState purge) {
     static final String FILE_NAME = "manifest";
 
     /** Covers every file that the manifest refers to. {@link V010Migration} reads version 1. */
@@ -56,15 +57,28 @@ public record Manifest(
     }
 
     static Manifest createEmpty(int partition, HistoryState history) {
-        return new Manifest(partition, 1, 0, List.of(), history, null);
+        return new Manifest(partition, 1, 0, List.of(), history, null, PurgeState.NONE);
     }
 
     public Manifest withStoreNumber(long number) {
-        return new Manifest(partition, number, sequence, windowSegments, history, checkpoint);
+        return new Manifest(partition, number, sequence, windowSegments, history, checkpoint, purge);
     }
 
     Manifest withHistory(HistoryState next) {
-        return new Manifest(partition, storeNumber, sequence, windowSegments, next, checkpoint);
+        return new Manifest(partition, storeNumber, sequence, windowSegments, next, checkpoint, purge);
+    }
+
+    Manifest withPurge(PurgeState next) {
+        return new Manifest(partition, storeNumber, sequence, windowSegments, history, checkpoint, next);
+    }
+
+    /** Returns the time at which the window segments that the running purge waits for have expired, or 0 if there are none. */
+    long computePurgeWindowTime() {
+        return windowSegments.stream()
+                .filter(segment -> segment.sequence <= purge.windowSequence())
+                .mapToLong(WindowSegment::expiryTime)
+                .max()
+                .orElse(0);
     }
 
     /** Returns the log index of the checkpoint, or -1 if there is none. */
@@ -112,6 +126,10 @@ public record Manifest(
         if (checkpoint != null) {
             checkpoint.write(out);
         }
+        // Only a partition at feature level 3 has had a purge.
+        if (!purge.equals(PurgeState.NONE)) {
+            purge.write(out);
+        }
         Path temporaryPath = directory.resolve(FILE_NAME + ".tmp");
         ChunkFile.writeChunks(temporaryPath, List.of(out.toByteArray()), pacer);
         Directories.renameDurably(temporaryPath, directory.resolve(FILE_NAME));
@@ -150,7 +168,8 @@ public record Manifest(
                     in.readVarLong(),
                     in.readList(_ -> new WindowSegment(in.readVarLong(), in.readLong(), in.readVarLong())),
                     HistoryState.read(in),
-                    in.readBoolean() ? StoredCheckpoint.read(in) : null);
+                    in.readBoolean() ? StoredCheckpoint.read(in) : null,
+                    in.hasRemaining() ? PurgeState.read(in) : PurgeState.NONE);
             in.requireEnd();
             return manifest;
         } catch (MalformedDataException cause) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /** The layout of one partition's directory, as given in {@code docs/internals/storage.md}. */
@@ -16,6 +17,8 @@ public record PartitionPaths(Path root) {
     private static final String INCOMING_NAME = "incoming";
     private static final String CATCH_UP_NAME = "catch-up";
     private static final String DAMAGE_MARKER_NAME = "damaged";
+    private static final String OUTGOING_PREFIX = "outgoing-";
+    private static final String PURGE_MARKER_NAME = "purged";
 
     public Path getStore(long storeNumber) {
         return root.resolve(STORE_PREFIX + storeNumber);
@@ -35,11 +38,28 @@ public record PartitionPaths(Path root) {
     }
 
     Path createOutgoing(long uniqueNumber) throws IOException {
-        return PrivateFiles.createDirectory(root.resolve("outgoing-" + Long.toUnsignedString(uniqueNumber)));
+        return PrivateFiles.createDirectory(root.resolve(OUTGOING_PREFIX + Long.toUnsignedString(uniqueNumber)));
     }
 
     Path getDamageMarker() {
         return root.resolve(DAMAGE_MARKER_NAME);
+    }
+
+    Path getPurgeMarker() {
+        return root.resolve(PURGE_MARKER_NAME);
+    }
+
+    /** Returns the directories that can have files of other checkpoints than the one in the store with {@code storeNumber}. */
+    List<Path> listOtherCheckpoints(long storeNumber) throws IOException {
+        return Directories.listChildren(root).stream()
+                .filter(child -> {
+                    String name = child.getFileName().toString();
+                    return name.startsWith(OUTGOING_PREFIX)
+                            || name.equals(INCOMING_NAME)
+                            || name.equals(CATCH_UP_NAME)
+                            || (name.startsWith(STORE_PREFIX) && !child.equals(getStore(storeNumber)));
+                })
+                .toList();
     }
 
     Path getQuarantine() {
@@ -58,7 +78,8 @@ public record PartitionPaths(Path root) {
                 DIGESTS_PREFIX + storeNumber,
                 INCOMING_NAME,
                 CATCH_UP_NAME,
-                DAMAGE_MARKER_NAME));
+                DAMAGE_MARKER_NAME,
+                PURGE_MARKER_NAME));
         Arrays.stream(ReplicaFlag.values()).map(ReplicaFlagFiles::getFileName).forEach(retainedNames::add);
         Directories.deleteChildrenExcept(root, retainedNames);
     }

@@ -33,6 +33,7 @@ public final class PartitionStore implements CheckpointContent, AutoCloseable {
     private final StoreSnapshots snapshots;
     private final StoreVerifier verifier;
     private final StoreTransfers transfers;
+    private final StorePurge purge;
 
     PartitionStore(int partition, PartitionPaths paths, StoreContext context, boolean wasDamaged) throws IOException {
         this.paths = paths;
@@ -50,6 +51,7 @@ public final class PartitionStore implements CheckpointContent, AutoCloseable {
         snapshots = new StoreSnapshots(paths, context, files);
         verifier = new StoreVerifier(paths, files, snapshots, damageRecord);
         transfers = new StoreTransfers(paths, context, files, damageRecord, snapshots, verifier);
+        purge = new StorePurge(partition, paths, context, files);
         damageRecord.verifyMarker(verifier::verifyChecksums);
     }
 
@@ -63,6 +65,10 @@ public final class PartitionStore implements CheckpointContent, AutoCloseable {
 
     public StoreTransfers getTransfers() {
         return transfers;
+    }
+
+    public StorePurge getPurge() {
+        return purge;
     }
 
     public ReplicaFlagFiles getFlagFiles() {
@@ -140,12 +146,14 @@ public final class PartitionStore implements CheckpointContent, AutoCloseable {
     public void writeCheckpoint(RecoveryPoint point, CheckpointCut cut) throws IOException {
         files.runUpdate(current -> {
             if (point.index() > files.getManifest().getIndex()) {
-                Manifest next = current.prepareWindows(files.getManifest(), point, cut, writePacer);
+                Manifest next =
+                        purge.prepareManifest(current.prepareWindows(files.getManifest(), point, cut, writePacer), cut);
                 paths.getDigestFiles(next.storeNumber()).appendTrail(cut.digestTrail());
                 current.history().setLogIndex(point.index());
                 current.history()
                         .appendRecords(
                                 cut.records(), cut.recordExpiry(), state -> files.commitFiles(next.withHistory(state)));
+                purge.recordCheckpoint(current, cut);
             }
             return true;
         });
@@ -153,13 +161,16 @@ public final class PartitionStore implements CheckpointContent, AutoCloseable {
     }
 
     /**
-     * Runs one step of a merge of the index or of a compaction of key state, and returns false if none is due. Lookups
+     * Runs one step of a merge of the index, of a compaction or of a purge, and returns false if none is due. Lookups
      * continue throughout, and checkpoints wait only for its end. After an exception the store has the same content.
      */
     public boolean tryRunMaintenance() throws IOException {
         StoreDirectory started = files.findDirectory();
         if (started == null || hasDamage()) {
             return false;
+        }
+        if (purge.tryAdvancePurge(started)) {
+            return true;
         }
         HistoryUpdate update;
         try {

@@ -118,7 +118,9 @@ final class RecordReceiver {
             Files.move(directory.resolve(name), incoming.resolve(name), StandardCopyOption.ATOMIC_MOVE);
         }
         SegmentState segments = history.segments().withEndOffsets(sent.history().segments());
-        sent.withHistory(history.withSegments(segments)).writeTo(incoming, pacer);
+        sent.withHistory(history.withSegments(segments))
+                .withPurge(sent.purge().mergeBase(base.purgedOffset()))
+                .writeTo(incoming, pacer);
         deleteDirectory(directory, context);
     }
 
@@ -159,7 +161,12 @@ final class RecordReceiver {
 
     private void commitProgress(HistoryState history, StoredCheckpoint newest) throws IOException {
         base = new CatchUpBase(
-                directory, history, newest, nextStart.withEvents(history.segments()), base.hasOwnRecords());
+                directory,
+                history,
+                newest,
+                nextStart.withEvents(history.segments()),
+                base.hasOwnRecords(),
+                base.purgedOffset());
         if (allowsResumption) {
             base.writeProgress(pacer);
         }

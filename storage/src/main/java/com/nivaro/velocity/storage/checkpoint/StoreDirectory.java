@@ -46,7 +46,8 @@ record StoreDirectory(Path path, HistoryStore history) implements AutoCloseable 
                         : Math.max(sequence, segments.getLast().sequence()),
                 segments,
                 previous.history(),
-                new StoredCheckpoint(point, cut.encodeMetadata()));
+                new StoredCheckpoint(point, cut.encodeMetadata()),
+                previous.purge());
     }
 
     /** Returns the figures of the files of the committed {@code manifest}, in a time that grows with their number. */

@@ -24,7 +24,7 @@ public final class SpareFiles {
 
     private static final long MIN_FILE_BYTES = FileShrinker.STEP_BYTES;
 
-    private record Spare(long byteCount, long addedNanos) {}
+    private record Spare(long byteCount, long addedNanos, boolean mayHaveErasedKey) {}
 
     private final LongSupplier clock;
 
@@ -43,7 +43,7 @@ public final class SpareFiles {
     }
 
     /** Moves {@code path} to {@code sparePath} and returns true, if it is a large file without another link that fits the limit. */
-    public synchronized boolean tryAddFile(Path path, Path sparePath) throws IOException {
+    public synchronized boolean tryAddFile(Path path, Path sparePath, boolean mayHaveErasedKey) throws IOException {
         if (totalBytes >= limitBytes || !Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)) {
             return false;
         }
@@ -54,7 +54,7 @@ public final class SpareFiles {
             return false;
         }
         Files.move(path, sparePath, StandardCopyOption.ATOMIC_MOVE);
-        sparesByPath.put(sparePath, new Spare(byteCount, clock.getAsLong()));
+        sparesByPath.put(sparePath, new Spare(byteCount, clock.getAsLong(), mayHaveErasedKey));
         totalBytes += byteCount;
         return true;
     }
@@ -69,12 +69,21 @@ public final class SpareFiles {
      * caller must overwrite its content, and truncate the rest.
      */
     public void supplyFile(Path path, long expectedBytes) throws IOException {
+        moveNearestFile(path, expectedBytes, true);
+    }
+
+    /** The same for a caller that may keep the rest for some minutes. It gets no file that may have an erased key. */
+    public void supplyGrowingFile(Path path, long expectedBytes) throws IOException {
+        moveNearestFile(path, expectedBytes, false);
+    }
+
+    private void moveNearestFile(Path path, long expectedBytes, boolean acceptsErasedKey) throws IOException {
         Path source = null;
         synchronized (this) {
             long minDifference = expectedBytes / 4;
             for (Map.Entry<Path, Spare> entry : sparesByPath.entrySet()) {
                 long difference = Math.abs(entry.getValue().byteCount - expectedBytes);
-                if (difference < minDifference) {
+                if (difference < minDifference && (acceptsErasedKey || !entry.getValue().mayHaveErasedKey)) {
                     minDifference = difference;
                     source = entry.getKey();
                 }

@@ -19,19 +19,16 @@ final class EventCompaction {
     private final HistoryStore store;
     private final SegmentStore segments;
     private final HistoryResources resources;
+    private final SuccessorFiles successors;
 
     /** Those of the last checkpoint that this instance has seen committed. */
     private volatile SegmentExpiry rules = new SegmentExpiry(RecordExpiry.NONE);
 
-    private volatile @Nullable String pendingFileName;
-
-    /** No attempt reuses the name of a failed one, whose file may be awaiting deletion. */
-    private int lastGeneration;
-
     /** The last committed search of each permanent segment. */
     private final Map<Long, ExpiredOutcomeFilter> outcomeFiltersBySegmentId = new ConcurrentHashMap<>();
 
-    EventCompaction(HistoryStore store, SegmentStore segments, HistoryResources resources) {
+    EventCompaction(HistoryStore store, SegmentStore segments, HistoryResources resources, SuccessorFiles successors) {
+        this.successors = successors;
         this.store = store;
         this.segments = segments;
         this.resources = resources;
@@ -41,17 +38,11 @@ final class EventCompaction {
         rules = committedRules;
     }
 
-    /** Returns the name of the file that a step may be writing, or null. */
-    @Nullable
-    String getPendingFileName() {
-        return pendingFileName;
-    }
-
     /** Returns null if no step is due, or the previous one has not been closed. */
     @Nullable
     HistoryUpdate prepareStep() throws IOException {
         SegmentExpiry currentRules = rules;
-        Segment source = pendingFileName != null
+        Segment source = successors.getPendingName() != null
                 ? null
                 : segments.getState().segments().stream()
                         .filter(segment -> isDue(segment, currentRules))
@@ -60,19 +51,19 @@ final class EventCompaction {
         if (source == null) {
             return null;
         }
-        lastGeneration = Math.max(lastGeneration, source.file().generation()) + 1;
-        BlockFile target = source.file().createSuccessor(lastGeneration, resources.random.nextLong());
+        BlockFile target = successors.reserveFile(source.file());
         RowFilter filter = source.kind() == SegmentKind.PERMANENT
                 ? new ExpiredOutcomeFilter(currentRules.expiry())
                 : new ExpiredEventFilter(currentRules.expiry().getStream(source.streamId()));
-        pendingFileName = target.getName();
+
         try {
             return new Replacement(
                     source,
                     segments.rewriteSegment(source, target, filter, resources.mergePacer, store::isClosed),
-                    filter);
+                    filter,
+                    target);
         } catch (IOException | RuntimeException failure) {
-            pendingFileName = null;
+            successors.releaseFile(target);
             throw failure;
         }
     }
@@ -89,9 +80,10 @@ final class EventCompaction {
         private final Segment source;
         private final Segment result;
         private final RowFilter filter;
-        private boolean isClosed;
+        private final BlockFile target;
 
-        Replacement(Segment source, Segment result, RowFilter filter) {
+        Replacement(Segment source, Segment result, RowFilter filter, BlockFile target) {
+            this.target = target;
             this.source = source;
             this.result = result;
             this.filter = filter;
@@ -108,10 +100,7 @@ final class EventCompaction {
 
         @Override
         public void close() {
-            if (!isClosed) {
-                isClosed = true;
-                pendingFileName = null;
-            }
+            successors.releaseFile(target);
         }
     }
 }

@@ -4,6 +4,7 @@ import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.format.StoredHistory;
+import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.record.RecordCursor;
 import com.nivaro.velocity.processor.record.RecordGeneration;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
@@ -61,6 +62,11 @@ public final class HistoryStore implements AutoCloseable {
 
     private final KeyStateCompaction compaction;
     private final EventCompaction eventCompaction;
+    private final SuccessorFiles successors;
+
+    /** Null unless a purge has been started. */
+    private volatile @Nullable PurgePass purge;
+
     private volatile HistoryState state;
     private volatile boolean isClosed;
 
@@ -82,7 +88,8 @@ public final class HistoryStore implements AutoCloseable {
         segments = new SegmentStore(
                 directory, state.segments(), resources.options.segments(), resources.spareFiles, resources.random);
         compaction = new KeyStateCompaction(this, segments, resources);
-        eventCompaction = new EventCompaction(this, segments, resources);
+        successors = new SuccessorFiles(resources.random);
+        eventCompaction = new EventCompaction(this, segments, resources, successors);
         // Last, because only the index holds resources from the start, and it releases them if it fails.
         index = RunIndex.open(
                 directory,
@@ -249,7 +256,7 @@ public final class HistoryStore implements AutoCloseable {
     }
 
     /**
-     * Runs the slow part of a due merge of the index or compaction of key state or events, beside lookups and updates. Returns
+     * Runs the slow part of a due merge of the index or compaction of key state or events, or of a purge, beside lookups and updates. Returns
      * null if none is due, or if another thread is in this method.
      */
     public @Nullable HistoryUpdate prepareMaintenance() throws IOException {
@@ -265,11 +272,32 @@ public final class HistoryStore implements AutoCloseable {
                 throw filterFailure;
             }
             IndexChange merge = index.prepareMerge(this::isDeleted, resources.mergePacer, () -> isClosed);
-            HistoryUpdate update = merge == null ? compaction.prepareStep() : new MergeUpdate(merge);
-            return update == null ? eventCompaction.prepareStep() : update;
+            return merge == null ? prepareRewrite() : new MergeUpdate(merge);
         } finally {
             maintenanceLock.unlock();
         }
+    }
+
+    /**
+     * Lets the following steps of maintenance remove every record of the keys of {@code tombstones}, none of which may be appended
+     * any more. Call it and {@link #tryEndPurge} between those steps.
+     */
+    public void startPurge(Tombstones tombstones) {
+        purge = new PurgePass(this, segments, resources, successors, tombstones);
+    }
+
+    public boolean isPurging() {
+        return purge != null;
+    }
+
+    /** Returns true, once, if the committed state has no data of the keys of {@link #startPurge}. */
+    public boolean tryEndPurge() {
+        PurgePass pass = purge;
+        if (pass == null || !pass.isComplete()) {
+            return false;
+        }
+        purge = null;
+        return true;
     }
 
     /** See {@link RunIndex#clearFilterFailures}. */
@@ -285,7 +313,7 @@ public final class HistoryStore implements AutoCloseable {
     /** Returns the files that must not be deleted. List the directory first, because a merge may be creating one. */
     public Set<String> listFilesInUse() {
         Set<String> names = new HashSet<>(index.listFilesInUse());
-        String pendingName = eventCompaction.getPendingFileName();
+        String pendingName = successors.getPendingName();
         if (pendingName != null) {
             names.add(pendingName);
         }
@@ -346,8 +374,21 @@ public final class HistoryStore implements AutoCloseable {
         commitState(nextSegments, state.index(), state.stateRecordLimit(), committer);
     }
 
+    void commitSegments(SegmentState next, Committer committer) throws IOException {
+        commitState(next, state.index(), state.stateRecordLimit(), committer);
+    }
+
     void setStateRecordLimit(long recordCount, Committer committer) throws IOException {
         commitState(state.segments(), state.index(), recordCount, committer);
+    }
+
+    private @Nullable HistoryUpdate prepareRewrite() throws IOException {
+        PurgePass pass = purge;
+        HistoryUpdate update = pass != null && pass.blocksCompaction() ? null : compaction.prepareStep();
+        if (update != null) {
+            return update;
+        }
+        return pass != null && pass.blocksExpiry() ? pass.prepareStep() : eventCompaction.prepareStep();
     }
 
     private boolean isDeleted(long address) {

@@ -40,9 +40,14 @@ final class CommitLoop {
         LockSupport.unpark(parkedThread);
     }
 
+    /** Makes an idle loop check {@link GroupWriter#isSwitchDue}. Thread-safe. */
+    void wakeLoop() {
+        LockSupport.unpark(parkedThread);
+    }
+
     void runLoop() throws IOException {
         while (!stopping || !queue.isEmpty()) {
-            if (queue.isEmpty()) {
+            if (queue.isEmpty() && !writer.isSwitchDue()) {
                 parkedThread = Thread.currentThread();
                 if (queue.isEmpty() && !stopping) {
                     LockSupport.park(this);

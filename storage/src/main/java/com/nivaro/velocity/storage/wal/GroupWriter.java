@@ -50,7 +50,9 @@ final class GroupWriter implements AutoCloseable {
 
     /** Returns once {@code records} are durable, indexed and covered by the marker. May add to the list. */
     void writeGroup(List<WalRecord> records) throws IOException {
-        if (segmentOffset > 0 && (long) segmentOffset + computeGroupBytes(records) > segment.sizeBytes()) {
+        if (segmentOffset > 0
+                && ((long) segmentOffset + computeGroupBytes(records) > segment.sizeBytes()
+                        || segments.isSwitchDue(segment.number()))) {
             switchSegment();
         }
         if (segmentOffset == 0) {
@@ -74,6 +76,11 @@ final class GroupWriter implements AutoCloseable {
         }
         indexRecords(records);
         segmentOffset = endOffset;
+    }
+
+    /** Returns whether a purge waits for a write, which may have no records. */
+    boolean isSwitchDue() {
+        return segments.isSwitchDue(segment.number());
     }
 
     void setSyncListener(LongConsumer listener) {

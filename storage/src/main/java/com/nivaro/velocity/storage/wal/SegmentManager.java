@@ -12,7 +12,9 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +46,14 @@ final class SegmentManager {
     private volatile long spareBytes;
     private volatile boolean diskFull;
     private volatile boolean closing;
+
+    /** One purge serves all requests up to {@link #startedPurgeCount}. It deletes the files below {@link #purgeNumber}. */
+    private final AtomicLong requestedPurgeCount = new AtomicLong();
+
+    private long startedPurgeCount;
+    private volatile long completedPurgeCount;
+    private volatile int purgeNumber;
+
     private boolean preparationFailing;
     private boolean maintenanceFailing;
 
@@ -114,6 +124,21 @@ final class SegmentManager {
         return sizeLimitBytes;
     }
 
+    /** See {@link WriteAheadLog#beginPurge}. */
+    BooleanSupplier requestPurge() {
+        long count = requestedPurgeCount.incrementAndGet();
+        return () -> completedPurgeCount >= count;
+    }
+
+    /** Returns whether the writer must leave the segment with {@code number} for a purge, and can do so without waiting. */
+    boolean isSwitchDue(int number) {
+        return number < purgeNumber && hasReadySegment();
+    }
+
+    boolean isSwitchDue() {
+        return isSwitchDue(liveSegments.lastKey());
+    }
+
     /** No write depends on this work, so after a failure the next call tries again. */
     void maintainSegments() {
         try {
@@ -133,6 +158,7 @@ final class SegmentManager {
         diskFull = usableBytes < MIN_GROWTH_SPACE_BYTES;
         sizeLimitBytes = Math.min(options.sizeLimitBytes(), (usableBytes + getDiskBytes()) / DISK_SHARE_DIVISOR);
         releaseSegments();
+        advancePurge();
         if (readySegments.remainingCapacity() > 0 && pool.canPrepareSegment(usableBytes - MIN_GROWTH_SPACE_BYTES)) {
             addReadySegment();
         }
@@ -147,6 +173,17 @@ final class SegmentManager {
     void closeReadySegments() throws IOException {
         for (ReadySegment ready : readySegments) {
             ready.channel().close();
+        }
+    }
+
+    private void advancePurge() throws IOException {
+        if (completedPurgeCount < startedPurgeCount) {
+            if (liveSegments.firstKey() >= purgeNumber && pool.tryCompletePurge()) {
+                completedPurgeCount = startedPurgeCount;
+            }
+        } else if (startedPurgeCount < requestedPurgeCount.get()) {
+            startedPurgeCount = requestedPurgeCount.get();
+            purgeNumber = pool.beginPurge();
         }
     }
 

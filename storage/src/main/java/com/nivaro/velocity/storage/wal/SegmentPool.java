@@ -41,9 +41,17 @@ final class SegmentPool {
     private final WalOptions options;
     private final SecureRandom random = new SecureRandom();
     private final Deque<FreeFile> freeFiles = new ArrayDeque<>();
+
+    /** The free files that are deleted and not reused, because they may have an erased key. */
+    private final Deque<FreeFile> purgedFiles = new ArrayDeque<>();
+
     private final ByteBuffer zeros = DirectFiles.allocateAligned(FILL_CHUNK_BYTES);
     private @Nullable FreeFile surplusFile;
     private int nextNumber = 1;
+
+    /** The segments below this number become {@link #purgedFiles}. */
+    private int purgeNumber;
+
     private long nextSizeBytes;
 
     SegmentPool(WalOptions options) {
@@ -100,15 +108,32 @@ final class SegmentPool {
     void recycleSegment(Segment segment) throws IOException {
         Path freePath = segment.path().resolveSibling(segment.path().getFileName() + FREE_SUFFIX);
         Files.move(segment.path(), freePath, StandardCopyOption.ATOMIC_MOVE);
-        freeFiles.add(new FreeFile(freePath, segment.sizeBytes()));
+        (segment.number() < purgeNumber ? purgedFiles : freeFiles).add(new FreeFile(freePath, segment.sizeBytes()));
     }
 
-    /** Takes one step in the deletion of a free file, if together they exceed {@code limitBytes}. */
+    /** Reuses none of the present files again, and returns the number of the first segment that has none of their content. */
+    int beginPurge() {
+        purgedFiles.addAll(freeFiles);
+        freeFiles.clear();
+        purgeNumber = nextNumber;
+        return purgeNumber;
+    }
+
+    /** Returns whether the released files from before {@link #beginPurge} have been deleted, durably. */
+    boolean tryCompletePurge() throws IOException {
+        if (!purgedFiles.isEmpty() || surplusFile != null) {
+            return false;
+        }
+        Directories.syncPath(options.directory());
+        return true;
+    }
+
+    /** Takes one step in the deletion of a purged file, or of a free one if those together exceed {@code limitBytes}. */
     void trimFreeFiles(long limitBytes) throws IOException {
-        if (surplusFile == null && !freeFiles.isEmpty() && getFreeBytes() > limitBytes) {
+        if (surplusFile == null && (!purgedFiles.isEmpty() || (!freeFiles.isEmpty() && getFreeBytes() > limitBytes))) {
             // A crash must not restore a segment's name to a truncated file.
             Directories.syncPath(options.directory());
-            surplusFile = freeFiles.removeFirst();
+            surplusFile = (purgedFiles.isEmpty() ? freeFiles : purgedFiles).removeFirst();
         }
         if (surplusFile != null) {
             long sizeBytes = FileShrinker.shrinkFile(surplusFile.path());
@@ -121,7 +146,8 @@ final class SegmentPool {
     }
 
     long getSurplusBytes() {
-        return surplusFile == null ? 0 : surplusFile.sizeBytes();
+        return purgedFiles.stream().mapToLong(FreeFile::sizeBytes).sum()
+                + (surplusFile == null ? 0 : surplusFile.sizeBytes());
     }
 
     private FreeFile createZeroedFile() throws IOException {

@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -104,6 +105,14 @@ public final class WriteAheadLog implements AutoCloseable {
         return new ShardLog(this, shardExecutor, durabilityListener);
     }
 
+    /**
+     * Deletes every present file of the log instead of reusing it, each once no checkpoint or peer needs its entries. Returns
+     * whether that has ended. Does not block.
+     */
+    public BooleanSupplier beginPurge() {
+        return segments.requestPurge();
+    }
+
     /** Returns the configured size limit, or less if the disk is short. */
     public long getSizeLimitBytes() {
         return segments.getSizeLimitBytes();
@@ -165,6 +174,9 @@ public final class WriteAheadLog implements AutoCloseable {
     private void maintainSegments() throws IOException {
         while (!closed) {
             segments.maintainSegments();
+            if (segments.isSwitchDue()) {
+                commitLoop.wakeLoop();
+            }
             LockSupport.parkNanos(MAINTENANCE_INTERVAL_NANOS);
         }
     }

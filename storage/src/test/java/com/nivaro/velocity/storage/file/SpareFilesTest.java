@@ -62,6 +62,6 @@ class SpareFilesTest {
 
     private boolean tryAddFile(String name, int byteCount) throws IOException {
         return spareFiles.tryAddFile(
-                Files.write(directory.resolve(name), new byte[byteCount]), directory.resolve(name + ".spare"));
+                Files.write(directory.resolve(name), new byte[byteCount]), directory.resolve(name + ".spare"), false);
     }
 }

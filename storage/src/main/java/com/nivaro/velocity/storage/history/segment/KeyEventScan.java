@@ -11,12 +11,13 @@ import com.nivaro.velocity.storage.history.segment.dictionary.KeyEntry;
 import com.nivaro.velocity.storage.history.segment.dictionary.TextSource;
 import com.nivaro.velocity.storage.history.segment.row.GroupDecoder;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One visit of a primary key's events in a published state, newest first. It follows the key's links, one read per block.
- * It searches backwards where there are none: in a rewritten segment, among inline keys, and after a link to a block that
+ * It searches backwards where there are none: in a segment that expiry has rewritten, among inline keys, and after a link to a block that
  * lacks the key. Not thread-safe.
  */
 final class KeyEventScan {
@@ -25,8 +26,15 @@ final class KeyEventScan {
     /** A read of that many pages, with their decoding, takes as long as this many reads of one. */
     private static final int SEARCH_READ_COST = 4;
 
-    /** What {@link #visitBlock} returns for a block without the key. */
+    /** What {@link #visitStep} returns for a block without the key. */
     private static final long NO_MATCH = Long.MAX_VALUE;
+
+    /**
+     * The unit of a step: a block, or in a rewritten segment with links the item of an original block.
+     *
+     * @param sortKey {@link Long#MAX_VALUE} if it is unknown
+     */
+    private record Step(int pageIndex, long sortKey, Block block, List<PackedBlocks.Item> items) {}
 
     private final StoreContext context;
     private final SegmentState state;
@@ -87,9 +95,9 @@ final class KeyEventScan {
             }
             openDictionary(state.findDictionary(segment.dictionaryId()));
         }
-        boolean isLinked = entry.ordinal() != Dictionary.NO_ORDINAL && !segment.isRewritten();
+        boolean isLinked = entry.ordinal() != Dictionary.NO_ORDINAL && segment.hasLinks();
         long firstPage = 0;
-        long page = segment.file().getEndPage() - 1L;
+        long page = (isLinked ? segment.pageCount() : segment.file().getEndPage()) - 1L;
         if (isLinked) {
             page = Math.min(page, nextBlockNumber - segment.firstBlockNumber());
         } else if (dictionary != null && entry.ordinal() == Dictionary.NO_ORDINAL) {
@@ -101,10 +109,11 @@ final class KeyEventScan {
         if (page >= firstPage && segment.endOffset() > range.endOffset()) {
             var pages =
                     new BlockSearch.Range(0, segment.file().getEndPage(), segment.startOffset(), segment.endOffset());
+            Block last =
+                    BlockSearch.findBlock(context.blocks(), segment.file(), pages, range.endOffset(), Block::sortKey);
             page = Math.min(
                     page,
-                    BlockSearch.findBlock(context.blocks(), segment.file(), pages, range.endOffset(), Block::sortKey)
-                            .pageIndex());
+                    isLinked ? PackedBlocks.listItems(segment, last).getLast().pageIndex() : last.pageIndex());
         }
         try (TextSource texts = context.openTexts(state, segment)) {
             scanPages(segment, firstPage, page, isLinked, texts);
@@ -122,22 +131,50 @@ final class KeyEventScan {
             }
             long startPage = isSearching ? Math.max(firstPage, page - SEARCH_PAGE_COUNT + 1) : page;
             readCount += isSearching ? SEARCH_READ_COST : 1;
-            for (Block block : context.blocks()
-                    .readBlocks(segment.file(), (int) startPage, (int) page)
-                    .reversed()) {
-                long distance = visitBlock(segment, block, texts);
-                page = block.pageIndex() - 1L;
+            for (Step step :
+                    readSteps(segment, (int) startPage, (int) page, isLinked).reversed()) {
+                long distance = visitStep(segment, step, texts);
+                page = step.pageIndex() - 1L;
                 if (isStopped) {
                     return;
                 }
                 if (isLinked && (distance != NO_MATCH || !isSearching)) {
-                    followLink(segment.firstBlockNumber() + block.pageIndex(), distance);
+                    followLink(segment.firstBlockNumber() + step.pageIndex(), distance);
                     isSearching = distance == NO_MATCH && nextBlockNumber - segment.firstBlockNumber() == page;
                     page = nextBlockNumber - segment.firstBlockNumber();
                     break;
                 }
-                visitedOffset = Math.min(visitedOffset, block.sortKey());
+                visitedOffset = Math.min(visitedOffset, step.sortKey());
             }
+        }
+    }
+
+    /** Returns the steps that have one of the pages from {@code firstPage} through {@code lastPage}, or else the one before them. */
+    private List<Step> readSteps(Segment segment, int firstPage, int lastPage, boolean isLinked) throws IOException {
+        List<Step> steps = new ArrayList<>();
+        try {
+            if (!isLinked || !segment.isRewritten()) {
+                for (Block block : context.blocks().readBlocks(segment.file(), firstPage, lastPage)) {
+                    steps.add(new Step(
+                            block.pageIndex(), block.sortKey(), block, PackedBlocks.listItems(segment, block)));
+                }
+                return steps;
+            }
+            for (Block block : PackedBlocks.readBlocks(context.blocks(), segment, firstPage, lastPage)) {
+                long sortKey = block.sortKey();
+                for (PackedBlocks.Item item : PackedBlocks.listItems(segment, block)) {
+                    if (item.pageIndex() <= firstPage) {
+                        steps.clear();
+                    }
+                    if (item.pageIndex() <= lastPage) {
+                        steps.add(new Step(item.pageIndex(), sortKey, block, List.of(item)));
+                    }
+                    sortKey = Long.MAX_VALUE;
+                }
+            }
+            return steps;
+        } catch (MalformedDataException defect) {
+            throw context.blocks().createDamageError(segment.file(), firstPage, String.valueOf(defect.getMessage()));
         }
     }
 
@@ -152,11 +189,12 @@ final class KeyEventScan {
         }
     }
 
-    /** Returns the link of the key's first row in {@code block}, or {@link #NO_MATCH}. */
-    private long visitBlock(Segment segment, Block block, TextSource texts) throws IOException {
+    /** Returns the link of the key's first row in {@code step}, or {@link #NO_MATCH}. */
+    private long visitStep(Segment segment, Step step, TextSource texts) throws IOException {
+        Block block = step.block();
         long distance = NO_MATCH;
         try {
-            for (PackedBlocks.Item item : PackedBlocks.listItems(segment, block).reversed()) {
+            for (PackedBlocks.Item item : step.items().reversed()) {
                 for (GroupDecoder group :
                         GroupDecoder.openGroups(item.groups(), texts).reversed()) {
                     for (int row = group.getRowCount() - 1; group.hasFirstVersions() && row >= 0 && !isStopped; row--) {
@@ -171,8 +209,8 @@ final class KeyEventScan {
             throw context.blocks()
                     .createDamageError(segment.file(), block.pageIndex(), String.valueOf(defect.getMessage()));
         }
-        if (distance != NO_MATCH && !segment.isRewritten()) {
-            retainedBlocks.retainBlock(segment.file(), block);
+        if (distance != NO_MATCH && step.items().size() == 1) {
+            retainedBlocks.retainBlock(segment.file(), step.items().getFirst().pageIndex(), block);
         }
         return distance;
     }

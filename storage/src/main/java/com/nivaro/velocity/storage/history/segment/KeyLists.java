@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.history.segment;
 
+import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.storage.file.Pacer;
 import com.nivaro.velocity.storage.history.segment.dictionary.Dictionary;
 import com.nivaro.velocity.storage.history.segment.dictionary.DictionaryState;
@@ -20,7 +21,7 @@ final class KeyLists {
         this.dictionary = dictionary;
         for (Segment segment : segments) {
             if (segment.dictionaryId() == dictionary.getId()
-                    && !segment.isRewritten()
+                    && segment.hasLinks()
                     && segment.file().getEndPage() > 0) {
                 segmentsByBlockNumber.put(segment.firstBlockNumber(), segment);
             }
@@ -32,18 +33,31 @@ final class KeyLists {
         int[] heads = context.dictionaryFiles().readHeads(dictionary, pacer);
         for (Segment segment : segmentsByBlockNumber.values()) {
             int firstPage = Math.max(0, dictionary.headsBlockNumber() - segment.firstBlockNumber());
+            if (firstPage >= segment.pageCount()) {
+                continue;
+            }
+            if (segment.isRewritten()) {
+                firstPage = PackedBlocks.findBlock(context.blocks(), segment, firstPage)
+                        .pageIndex();
+            }
             context.blocks().visitBlocks(segment.file(), firstPage, pacer, block -> {
-                for (GroupDecoder group : GroupDecoder.openGroups(block.openContent(), StoreContext.NO_TEXTS)) {
-                    for (int row = 0; group.hasFirstVersions() && row < group.getRowCount(); row++) {
-                        long ordinal = group.getKeyOrdinal(row);
-                        if (ordinal != Dictionary.NO_ORDINAL) {
-                            heads[dictionary.requireOrdinal(ordinal)] = segment.firstBlockNumber() + block.pageIndex();
-                        }
-                    }
+                for (PackedBlocks.Item item : PackedBlocks.listItems(segment, block)) {
+                    updateHeads(item.groups(), segment.firstBlockNumber() + item.pageIndex(), heads);
                 }
                 return true;
             });
         }
         return heads;
+    }
+
+    private void updateHeads(ByteReader groups, int blockNumber, int[] heads) {
+        for (GroupDecoder group : GroupDecoder.openGroups(groups, StoreContext.NO_TEXTS)) {
+            for (int row = 0; group.hasFirstVersions() && row < group.getRowCount(); row++) {
+                long ordinal = group.getKeyOrdinal(row);
+                if (ordinal != Dictionary.NO_ORDINAL) {
+                    heads[dictionary.requireOrdinal(ordinal)] = blockNumber;
+                }
+            }
+        }
     }
 }

@@ -54,6 +54,15 @@ final class PackedBlocks {
                 block -> listItems(segment, block).getLast().pageIndex() + 1L);
     }
 
+    /** Returns the blocks from the {@link #findBlock} of {@code firstPage} through that of {@code lastPage}. */
+    static List<Block> readBlocks(BlockReader reader, Segment segment, int firstPage, int lastPage) throws IOException {
+        Block last = findBlock(reader, segment, lastPage);
+        return listItems(segment, last).getFirst().pageIndex() <= firstPage
+                ? List.of(last)
+                : reader.readBlocks(
+                        segment.file(), findBlock(reader, segment, firstPage).pageIndex(), last.pageIndex());
+    }
+
     /** Returns the groups that {@code block} has of the original {@code pageIndex}, which may be none. */
     static ByteReader findGroups(Segment segment, Block block, int pageIndex) {
         return listItems(segment, block).stream()

@@ -28,11 +28,11 @@ public final class RecentBlock {
 
     private int lastOriginalPage;
 
-    /** Keeps a block that a listing has read, for the lookups of its events. */
-    void retainBlock(BlockFile file, Block retained) {
+    /** Keeps a block that a listing has read, for the lookups of its events at the address with {@code pageIndex}. */
+    void retainBlock(BlockFile file, int pageIndex, Block retained) {
         if (retainedBytes < MAX_RETAINED_BYTES) {
             retainedBytes += retained.length();
-            retainedBlocks.put(new BlockKey(file, retained.pageIndex()), retained);
+            retainedBlocks.put(new BlockKey(file, pageIndex), retained);
         }
     }
 
@@ -50,6 +50,10 @@ public final class RecentBlock {
 
     /** See {@link PackedBlocks#findBlock}. */
     Block findPackedBlock(BlockReader reader, Segment segment, int pageIndex) throws IOException {
+        Block retained = retainedBytes == 0 ? null : retainedBlocks.get(new BlockKey(segment.file(), pageIndex));
+        if (retained != null) {
+            return retained;
+        }
         if (block == null
                 || pageIndex < firstOriginalPage
                 || pageIndex > lastOriginalPage

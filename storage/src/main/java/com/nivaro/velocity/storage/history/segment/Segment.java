@@ -2,6 +2,7 @@ package com.nivaro.velocity.storage.history.segment;
 
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.storage.history.segment.block.BlockFile;
 
 /**
@@ -15,7 +16,8 @@ import com.nivaro.velocity.storage.history.segment.block.BlockFile;
  * @param appendedTime the log time of its last append, which no answer's {@code as_of} exceeds
  * @param startOffset its first versions of events have log offsets from here to below {@code endOffset}
  * @param dictionaryId the dictionary of a segment of events, unless it has been rewritten with inline texts
- * @param firstBlockNumber the number of its first page among the segments of that dictionary. A rewritten segment has its number of block addresses here.
+ * @param firstBlockNumber the number of its first page among the segments of that dictionary. A rewritten segment without links has its number of block addresses here.
+ * @param linkedPageCount the number of block addresses of a rewritten segment whose links are valid, and otherwise 0
  */
 public record Segment(
         BlockFile file,
@@ -29,7 +31,8 @@ public record Segment(
         long startOffset,
         long endOffset,
         long dictionaryId,
-        int firstBlockNumber) {
+        int firstBlockNumber,
+        int linkedPageCount) {
     public static final long UNKNOWN_TIME = 0;
 
     static final String FILE_PREFIX = "segment";
@@ -37,20 +40,31 @@ public record Segment(
     /** No file has this id. */
     static final long NO_DICTIONARY = 0;
 
+    /** In place of the {@code bool} that tells whether it is sealed, from feature level 3. */
+    private static final int SEALED_WITH_LINKS = 2;
+
     static Segment read(ByteReader reader) {
+        BlockFile file = BlockFile.read(FILE_PREFIX, reader);
+        SegmentKind kind = reader.readEnum(SegmentKind.class);
+        int streamId = reader.readVarInt();
+        int form = reader.readByte();
+        if (form > SEALED_WITH_LINKS) {
+            throw new MalformedDataException("the segment with id=%s has form=%s".formatted(file.id(), form));
+        }
         return new Segment(
-                BlockFile.read(FILE_PREFIX, reader),
-                reader.readEnum(SegmentKind.class),
+                file,
+                kind,
+                streamId,
+                form > 0,
+                reader.readCounter(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readCounter(),
                 reader.readVarInt(),
-                reader.readBoolean(),
-                reader.readCounter(),
-                reader.readVarLong(),
-                reader.readVarLong(),
-                reader.readVarLong(),
-                reader.readVarLong(),
-                reader.readVarLong(),
-                reader.readCounter(),
-                reader.readVarInt());
+                form == SEALED_WITH_LINKS ? reader.readVarInt() : 0);
     }
 
     public long id() {
@@ -59,7 +73,15 @@ public record Segment(
 
     /** Returns the number of its block addresses that are in use. */
     public int pageCount() {
+        if (linkedPageCount > 0) {
+            return linkedPageCount;
+        }
         return isRewritten() ? firstBlockNumber : file.getEndPage();
+    }
+
+    /** Returns whether its rows lead to the earlier blocks of their keys. */
+    boolean hasLinks() {
+        return !isRewritten() || linkedPageCount > 0;
     }
 
     /** Returns whether the file has the format of {@link PackedBlocks}. */
@@ -80,7 +102,8 @@ public record Segment(
                 startOffset,
                 endOffset,
                 dictionaryId,
-                firstBlockNumber);
+                firstBlockNumber,
+                linkedPageCount);
     }
 
     public long byteCount() {
@@ -89,12 +112,18 @@ public record Segment(
 
     void write(ByteWriter writer) {
         file.write(writer);
-        writer.writeEnum(kind).writeVarLong(streamId).writeBoolean(isSealed).writeVarLong(recordCount);
+        writer.writeEnum(kind)
+                .writeVarLong(streamId)
+                .writeByte(linkedPageCount > 0 ? SEALED_WITH_LINKS : isSealed ? 1 : 0)
+                .writeVarLong(recordCount);
         writer.writeVarLong(highestTime).writeVarLong(createdTime).writeVarLong(appendedTime);
         writer.writeVarLong(startOffset)
                 .writeVarLong(endOffset)
                 .writeVarLong(dictionaryId)
                 .writeVarLong(firstBlockNumber);
+        if (linkedPageCount > 0) {
+            writer.writeVarLong(linkedPageCount);
+        }
     }
 
     boolean hasEvents(int eventStreamId) {
@@ -118,7 +147,8 @@ public record Segment(
                 startOffset,
                 endOffset,
                 dictionaryId,
-                firstBlockNumber);
+                firstBlockNumber,
+                linkedPageCount);
     }
 
     Segment withRewrittenFile(BlockFile newFile, long newRecordCount, boolean keepsDictionary) {
@@ -134,6 +164,28 @@ public record Segment(
                 startOffset,
                 endOffset,
                 keepsDictionary ? dictionaryId : NO_DICTIONARY,
+                pageCount(),
+                0);
+    }
+
+    /** The new file keeps the dictionary, and all rows of each key that it has, so links stay valid. */
+    Segment withPurgedFile(BlockFile newFile, long newRecordCount) {
+        if (kind != SegmentKind.EVENTS || !hasLinks()) {
+            return withRewrittenFile(newFile, newRecordCount, true);
+        }
+        return new Segment(
+                newFile,
+                kind,
+                streamId,
+                true,
+                newRecordCount,
+                highestTime,
+                createdTime,
+                appendedTime,
+                startOffset,
+                endOffset,
+                dictionaryId,
+                firstBlockNumber,
                 pageCount());
     }
 
@@ -150,6 +202,7 @@ public record Segment(
                 startOffset,
                 newEndOffset,
                 dictionaryId,
-                firstBlockNumber);
+                firstBlockNumber,
+                linkedPageCount);
     }
 }

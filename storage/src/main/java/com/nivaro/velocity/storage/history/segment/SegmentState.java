@@ -142,8 +142,7 @@ public record SegmentState(
                 .toList();
     }
 
-    @Nullable
-    DictionaryState findDictionary(long id) {
+    public @Nullable DictionaryState findDictionary(long id) {
         return findById(dictionaries, DictionaryState::getId, id);
     }
 
@@ -156,6 +155,7 @@ public record SegmentState(
                     || segment.id() >= nextFileId
                     || hasDictionary != (segment.kind() == SegmentKind.EVENTS && !hasInlineTexts)
                     || (segment.isRewritten() && !segment.isSealed())
+                    || (segment.linkedPageCount() > 0 && !(segment.isRewritten() && hasDictionary))
                     || segment.file().pageCount() >= 1 << BlockAddress.PAGE_BITS
                     || segment.getEndBlockNumber() < 0) {
                 throw new MalformedDataException(

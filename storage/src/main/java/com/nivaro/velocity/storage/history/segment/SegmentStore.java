@@ -1,6 +1,7 @@
 package com.nivaro.velocity.storage.history.segment;
 
 import com.nivaro.velocity.processor.format.StoredHistory;
+import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Pacer;
 import com.nivaro.velocity.storage.file.SpareFiles;
@@ -141,8 +142,27 @@ public final class SegmentStore implements Closeable {
                         .rewriteSegment(target));
     }
 
-    /**
-     * Returns to the published state, so that the next prepare overwrites what has been prepared. Call it only if no
+    /** {@code dictionary} is that of the segments to purge, or null. Thread-safe. */
+    public SegmentPurger openPurger(
+            Tombstones tombstones, @Nullable DictionaryState dictionary, Pacer pacer, BooleanSupplier isCancelled)
+            throws IOException {
+        return new SegmentPurger(context, tombstones, dictionary, pacer, isCancelled);
+    }
+
+    /** Seals a dictionary and its open segment, unless it is retired or has been dropped. */
+    public SegmentState prepareRetirement(long dictionaryId, Pacer pacer) throws IOException {
+        DictionaryState dictionary = prepared.findDictionary(dictionaryId);
+        return dictionary == null || dictionary.isRetired()
+                ? prepared
+                : prepareChange(pacer, draft -> draft.retireDictionary(dictionaryId));
+    }
+
+    /** Replaces a retired dictionary by one with the same ordinals, unless it has been dropped. */
+    public SegmentState prepareDictionary(DictionaryState next) throws IOException {
+        return prepareChange(StoreContext.UNLIMITED, draft -> draft.replaceDictionary(next));
+    }
+
+    /** * Returns to the published state, so that the next prepare overwrites what has been prepared. Call it only if no
      * manifest on disk can have a prepared state.
      */
     public void discardPrepared() {
@@ -328,15 +348,22 @@ public final class SegmentStore implements Closeable {
         try {
             return read.readFrom(new RecordReader(context, state));
         } catch (DamagedStoreException damage) {
-            Segment current = published.findSegment(segment.id());
+            SegmentState currentState = published;
+            Segment current = currentState.findSegment(segment.id());
             if (current == null) {
                 return droppedResult;
             }
-            if (current.file().generation() != segment.file().generation()) {
+            if (current.file().generation() != segment.file().generation()
+                    || getDictionaryGeneration(currentState, current) != getDictionaryGeneration(state, segment)) {
                 throw new RewrittenSegmentException(segment);
             }
             throw damage;
         }
+    }
+
+    private static int getDictionaryGeneration(SegmentState state, Segment segment) {
+        DictionaryState dictionary = state.findDictionary(segment.dictionaryId());
+        return dictionary == null ? 0 : dictionary.texts().generation();
     }
 
     /** Is no damage: the read may be repeated from its start. */

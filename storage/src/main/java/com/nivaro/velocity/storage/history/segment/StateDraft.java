@@ -153,6 +153,11 @@ final class StateDraft implements Closeable {
         dropUnusedDictionaries();
     }
 
+    /** Has no effect if the dictionary has been dropped. */
+    void replaceDictionary(DictionaryState next) {
+        dictionaries.replace(next.getId(), next);
+    }
+
     private void dropUnusedDictionaries() {
         dictionaries
                 .keySet()
@@ -215,7 +220,7 @@ final class StateDraft implements Closeable {
                 dictionaryId = last.dictionaryId();
                 firstBlockNumber = last.getEndBlockNumber();
             } else {
-                dictionaryId = replaceDictionary(streamId);
+                dictionaryId = startDictionary(streamId);
             }
         }
         long offset = kind == SegmentKind.EVENTS ? getEndOffset(streamId) : 0;
@@ -223,17 +228,17 @@ final class StateDraft implements Closeable {
                 Segment.FILE_PREFIX, nextFileId++, context.saltSource().nextLong());
         if (last != null) {
             context.spareFiles()
-                    .supplyFile(
+                    .supplyGrowingFile(
                             context.directory().resolve(file.getName()),
                             last.file().getCommittedBytes());
         }
         Segment segment = new Segment(
-                file, kind, streamId, false, 0, 0, logTime, logTime, offset, offset, dictionaryId, firstBlockNumber);
+                file, kind, streamId, false, 0, 0, logTime, logTime, offset, offset, dictionaryId, firstBlockNumber, 0);
         putSegment(segment);
         return segment;
     }
 
-    private long replaceDictionary(int streamId) throws IOException {
+    private long startDictionary(int streamId) throws IOException {
         for (DictionaryState state : List.copyOf(dictionaries.values())) {
             if (state.streamId() == streamId && !state.isRetired()) {
                 retireDictionary(state.getId());

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.history.segment.dictionary;
 
+import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -14,14 +15,16 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /** Writes and reads the files of dictionaries. The sort key of a block is the ordinal of its first entry. Thread-safe. */
 public final class DictionaryFiles {
     private static final int HEADS_PER_ITEM = 32;
+    private static final byte[] EMPTY_TEXT = {0};
 
     interface TextVisitor {
-        void visitText(int ordinal, byte[] array, int offset, int length);
+        void visitText(int ordinal, byte[] array, int offset, int length) throws IOException;
     }
 
     private final Path directory;
@@ -39,15 +42,11 @@ public final class DictionaryFiles {
         try (var writer = new BlockWriter(directory, state.texts(), pacer)) {
             ByteWriter text = new ByteWriter();
             List<Landmark> landmarks = new ArrayList<>(state.landmarks());
-            int landmarkPage = (landmarks.isEmpty() ? Landmark.START : landmarks.getLast()).getNextPageIndex();
+
             for (int ordinal = state.entryCount(); ordinal < arena.getEntryCount(); ordinal++) {
                 text.clear();
                 arena.copyText(arena.getHandle(ordinal), text);
-                writer.appendItem(ordinal, text.getArray(), 0, text.getSize());
-                if (writer.getPageIndex() >= landmarkPage) {
-                    landmarks.add(new Landmark(writer.getPageIndex(), ordinal));
-                    landmarkPage = landmarks.getLast().getNextPageIndex();
-                }
+                appendText(ordinal, text.getArray(), 0, text.getSize(), writer, landmarks);
             }
             BlockFile texts = writer.finishFile(shouldRetire);
             arena.publishEntries();
@@ -62,6 +61,49 @@ public final class DictionaryFiles {
             return state.withTexts(writer.finishFile(true), state.landmarks(), state.entryCount(), state.valueBytes())
                     .withPhase(DictionaryState.Phase.RETIRED);
         }
+    }
+
+    /** Returns the ordinals of the texts that are erased primary keys of the dictionary's stream. */
+    public BitSet findErasedKeys(DictionaryState state, Tombstones tombstones, Pacer pacer) throws IOException {
+        var ordinals = new BitSet();
+        visitTexts(state, pacer, (ordinal, array, offset, length) -> {
+            if (!isBlank(length) && tombstones.containsKey(state.streamId(), array, offset, length)) {
+                ordinals.set(ordinal);
+            }
+        });
+        return ordinals;
+    }
+
+    /**
+     * Copies a retired dictionary to the empty {@code target}, with the empty text in place of each entry outside {@code
+     * usedOrdinals}. Returns {@code state}, and writes nothing, if no entry would change.
+     */
+    public DictionaryState clearUnusedTexts(DictionaryState state, BitSet usedOrdinals, BlockFile target, Pacer pacer)
+            throws IOException {
+        boolean[] hasUnusedText = {false};
+        visitTexts(
+                state,
+                pacer,
+                (ordinal, _, _, length) -> hasUnusedText[0] |= !usedOrdinals.get(ordinal) && !isBlank(length));
+        if (!hasUnusedText[0]) {
+            return state;
+        }
+        try (var writer = new BlockWriter(directory, target, pacer)) {
+            List<Landmark> landmarks = new ArrayList<>();
+            visitTexts(state, pacer, (ordinal, array, offset, length) -> {
+                if (usedOrdinals.get(ordinal)) {
+                    appendText(ordinal, array, offset, length, writer, landmarks);
+                } else {
+                    appendText(ordinal, EMPTY_TEXT, 0, EMPTY_TEXT.length, writer, landmarks);
+                }
+            });
+            return state.withTexts(writer.finishFile(true), landmarks, state.entryCount(), state.valueBytes());
+        }
+    }
+
+    /** Only the empty text has one byte, and no primary key is empty. */
+    static boolean isBlank(int textLength) {
+        return textLength == EMPTY_TEXT.length;
     }
 
     /** Writes each entry's newest block to the empty {@code file}, as a {@code var} of one more. */
@@ -148,6 +190,15 @@ public final class DictionaryFiles {
         if (count[0] != state.entryCount()) {
             throw reader.createDamageError(
                     state.texts(), state.texts().pageCount(), "it ends after entryCount=" + count[0]);
+        }
+    }
+
+    private static void appendText(
+            int ordinal, byte[] array, int offset, int length, BlockWriter writer, List<Landmark> landmarks)
+            throws IOException {
+        writer.appendItem(ordinal, array, offset, length);
+        if (writer.getPageIndex() >= (landmarks.isEmpty() ? Landmark.START : landmarks.getLast()).getNextPageIndex()) {
+            landmarks.add(new Landmark(writer.getPageIndex(), ordinal));
         }
     }
 

@@ -56,6 +56,9 @@ public final class KeyDirectories implements AutoCloseable {
         }
 
         void addText(int ordinal, byte[] array, int offset, int length) {
+            if (DictionaryFiles.isBlank(length)) {
+                return;
+            }
             long hash = hasher.hashBytesToLong(array, offset, length);
             int index = getHomeIndex(hash);
             while (getInt(index) != 0) {

@@ -71,6 +71,12 @@ final class ColumnIds {
 
     private ColumnIds() {}
 
+    /** Returns whether the column has ordinals of a dictionary. The header of a string field is odd. */
+    static boolean isOrdinal(int id) {
+        boolean isText = id >= FIELDS ? (id >>> TEXT_PART_BITS & 1) == 1 : id >= SCALAR_COUNT;
+        return isText && (id & ((1 << TEXT_PART_BITS) - 1)) == TextPart.ORDINAL;
+    }
+
     static ColumnType getScalarType(int id) {
         return switch (id) {
             case OFFSET, FEED_INDEX -> ColumnType.COUNTER;

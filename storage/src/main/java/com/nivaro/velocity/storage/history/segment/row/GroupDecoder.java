@@ -7,10 +7,12 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.storage.history.segment.column.ColumnReader;
 import com.nivaro.velocity.storage.history.segment.column.RowGroup;
 import com.nivaro.velocity.storage.history.segment.dictionary.Dictionary;
+import com.nivaro.velocity.storage.history.segment.dictionary.DictionaryState;
 import com.nivaro.velocity.storage.history.segment.dictionary.TextSource;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -60,9 +62,14 @@ public final class GroupDecoder {
     public static List<GroupDecoder> openGroups(ByteReader content, TextSource dictionary) {
         List<GroupDecoder> groups = new ArrayList<>();
         while (content.hasRemaining()) {
-            groups.add(new GroupDecoder(new RowGroup(content), dictionary));
+            groups.add(openGroup(content, dictionary));
         }
         return groups;
+    }
+
+    /** Advances {@code content} past its next group. */
+    public static GroupDecoder openGroup(ByteReader content, TextSource dictionary) {
+        return new GroupDecoder(new RowGroup(content), dictionary);
     }
 
     /** Opens the group that a {@link GroupCopier} has written of this one. */
@@ -106,6 +113,22 @@ public final class GroupDecoder {
     /** Returns {@link Dictionary#NO_ORDINAL} if the primary key is stored inline. */
     public long getKeyOrdinal(int row) {
         return primaryKeys.ordinals.hasValue(row) ? primaryKeys.ordinals.getNumber(row) : Dictionary.NO_ORDINAL;
+    }
+
+    /** Sets the bit of each dictionary entry that a row uses. */
+    public void markOrdinals(DictionaryState state, BitSet ordinals) {
+        for (int id = group.findNextId(ColumnIds.SCALAR_COUNT);
+                id != Integer.MAX_VALUE;
+                id = group.findNextId(id + 1)) {
+            if (ColumnIds.isOrdinal(id)) {
+                ColumnReader column = group.getColumn(id);
+                for (int row = 0; row < getRowCount(); row++) {
+                    if (column.hasValue(row)) {
+                        ordinals.set(state.requireOrdinal(column.getNumber(row)));
+                    }
+                }
+            }
+        }
     }
 
     public boolean hasPrimaryKey(int row, byte[] primaryKey) throws IOException {

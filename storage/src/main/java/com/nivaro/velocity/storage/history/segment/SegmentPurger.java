@@ -1,0 +1,220 @@
+package com.nivaro.velocity.storage.history.segment;
+
+import com.nivaro.velocity.processor.format.OutcomeRecord;
+import com.nivaro.velocity.processor.format.RecordKeys;
+import com.nivaro.velocity.processor.format.Tombstones;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.storage.file.Pacer;
+import com.nivaro.velocity.storage.history.segment.block.Block;
+import com.nivaro.velocity.storage.history.segment.block.BlockFile;
+import com.nivaro.velocity.storage.history.segment.block.BlockWriter;
+import com.nivaro.velocity.storage.history.segment.dictionary.Dictionary;
+import com.nivaro.velocity.storage.history.segment.dictionary.DictionaryState;
+import com.nivaro.velocity.storage.history.segment.dictionary.TextSource;
+import com.nivaro.velocity.storage.history.segment.row.GroupCopier;
+import com.nivaro.velocity.storage.history.segment.row.GroupDecoder;
+import com.nivaro.velocity.storage.history.segment.row.RecordParser;
+import com.nivaro.velocity.storage.history.segment.row.RowBatch;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Removes the records of erased keys from sealed segments, and then their texts from a dictionary. Unlike {@link
+ * SegmentRewriter}, it copies every other block as it is, so a segment keeps its size, its dictionary and its links. One
+ * instance serves the segments of one dictionary, or any without one. It changes no state. Not thread-safe.
+ */
+public final class SegmentPurger {
+    private final StoreContext context;
+    private final Tombstones tombstones;
+    private final @Nullable DictionaryState dictionary;
+    private final Pacer pacer;
+    private final BooleanSupplier isCancelled;
+    private final BitSet erasedOrdinals;
+
+    /** The entries that the remaining rows of the visited segments use. */
+    private final BitSet usedOrdinals = new BitSet();
+
+    private final RecordParser parser = new RecordParser();
+    private final RowBatch replacements = new RowBatch();
+    private final ByteWriter scratch = new ByteWriter();
+    private final ByteWriter groups = new ByteWriter();
+    private long deletedCount;
+    private long sortKey;
+
+    SegmentPurger(
+            StoreContext context,
+            Tombstones tombstones,
+            @Nullable DictionaryState dictionary,
+            Pacer pacer,
+            BooleanSupplier isCancelled)
+            throws IOException {
+        this.context = context;
+        this.tombstones = tombstones;
+        this.dictionary = dictionary;
+        this.pacer = pacer;
+        this.isCancelled = isCancelled;
+        erasedOrdinals = dictionary == null
+                ? new BitSet()
+                : context.dictionaryFiles().findErasedKeys(dictionary, tombstones, pacer);
+    }
+
+    /** Returns false if neither the dictionary nor its segments have an erased key. A dictionary has every key until it is full. */
+    public boolean mayHaveErasedKey() {
+        return dictionary == null || dictionary.isFull() || !erasedOrdinals.isEmpty();
+    }
+
+    /** Returns the replacement of {@code source}. It writes and syncs the empty {@code target} only if a row is erased. */
+    public Segment purgeSegment(Segment source, BlockFile target) throws IOException {
+        try (TextSource texts = dictionary == null
+                ? StoreContext.NO_TEXTS
+                : context.dictionaries().openTexts(dictionary)) {
+            if (context.blocks().visitBlocks(source.file(), 0, pacer, block -> isIntact(source, block, texts))) {
+                return source;
+            }
+            deletedCount = 0;
+            sortKey = 0;
+            context.spareFiles()
+                    .supplyFile(
+                            context.directory().resolve(target.getName()),
+                            source.file().getCommittedBytes());
+            try (var writer = new BlockWriter(context.directory(), target, pacer)) {
+                context.blocks().visitBlocks(source.file(), 0, pacer, block -> {
+                    copyBlock(source, block, texts, writer);
+                    return true;
+                });
+                return source.withPurgedFile(writer.finishFile(true), source.recordCount() - deletedCount);
+            }
+        }
+    }
+
+    /** Returns the replacement of the retired dictionary, once the results for all its segments have been committed. */
+    public DictionaryState purgeDictionary(BlockFile target) throws IOException {
+        return context.dictionaryFiles()
+                .clearUnusedTexts(Objects.requireNonNull(dictionary), usedOrdinals, target, pacer);
+    }
+
+    private boolean isIntact(Segment source, Block block, TextSource texts) throws IOException {
+        requireRunning();
+        for (PackedBlocks.Item item : PackedBlocks.listItems(source, block)) {
+            for (GroupDecoder group : GroupDecoder.openGroups(item.groups(), texts)) {
+                if (!findErasedRows(group).isEmpty()) {
+                    return false;
+                }
+                markOrdinals(group);
+            }
+        }
+        return true;
+    }
+
+    private void copyBlock(Segment source, Block block, TextSource texts, BlockWriter writer) throws IOException {
+        requireRunning();
+        sortKey = Math.max(sortKey, block.sortKey());
+        for (PackedBlocks.Item item : PackedBlocks.listItems(source, block)) {
+            long itemSortKey = sortKey;
+            groups.clear();
+            for (ByteReader content = item.groups(); content.hasRemaining(); ) {
+                int start = content.getOffset();
+                GroupDecoder group = GroupDecoder.openGroup(content, texts);
+                BitSet erasedRows = findErasedRows(group);
+                if (erasedRows.isEmpty()) {
+                    groups.writeBytes(content.getArray(), start, content.getOffset() - start);
+                    markOrdinals(group);
+                } else {
+                    filterGroup(group, erasedRows);
+                }
+                if (group.hasFirstVersions()) {
+                    sortKey = group.getOffset(group.getRowCount() - 1) + 1;
+                }
+            }
+            PackedBlocks.appendItem(writer, itemSortKey, item.pageIndex(), groups);
+        }
+    }
+
+    /** The erased outcomes follow as a group of their own, so that their idempotency keys stay in use. */
+    private void filterGroup(GroupDecoder group, BitSet erasedRows) throws IOException {
+        var copier = new GroupCopier(group);
+        for (int row = 0; row < group.getRowCount(); row++) {
+            if (erasedRows.get(row)) {
+                deletedCount += (tryReplaceOutcome(group, row) ? 0 : 1) + (group.hasFeedRecord(row) ? 1 : 0);
+            } else {
+                copier.copyRow(row);
+            }
+        }
+        var content = new ByteWriter();
+        copier.writeGroup(content);
+        if (!content.isEmpty()) {
+            int length = content.reserveBytes(InlineGroups.PADDING_BYTES);
+            markOrdinals(group.openCopy(new ByteReader(content.getArray(), 0, length)));
+            groups.writeBytes(content.getArray(), 0, length);
+        }
+        if (replacements.getBuffer().getRowCount() > 0) {
+            replacements.encodeTexts(null);
+            replacements.getBuffer().writeSingleGroup(groups);
+            replacements.getBuffer().clearRows();
+        }
+    }
+
+    private boolean tryReplaceOutcome(GroupDecoder group, int row) throws IOException {
+        byte[] key = readKey(group, row);
+        if (!RecordKeys.isOutcomeKey(key)) {
+            return false;
+        }
+        byte[] value = OutcomeRecord.encodeErasedValue(readValue(group, row));
+        if (!parser.tryAddRow(replacements, key, 0, key.length, value, 0, value.length)) {
+            parser.addRawRow(replacements, key, 0, key.length, value, 0, value.length);
+        }
+        return true;
+    }
+
+    private BitSet findErasedRows(GroupDecoder group) throws IOException {
+        var rows = new BitSet();
+        for (int row = 0; row < group.getRowCount(); row++) {
+            if (isErased(group, row)) {
+                rows.set(row);
+            }
+        }
+        return rows;
+    }
+
+    private boolean isErased(GroupDecoder group, int row) throws IOException {
+        long ordinal = group.getKeyOrdinal(row);
+        if (dictionary != null && ordinal != Dictionary.NO_ORDINAL) {
+            return erasedOrdinals.get(dictionary.requireOrdinal(ordinal));
+        }
+        byte[] key = readKey(group, row);
+        if (key.length == 0) {
+            return false;
+        }
+        boolean hasKeyInValue = RecordKeys.isOutcomeKey(key) || RecordKeys.isFeedKey(key);
+        return tombstones.coversRecord(key, hasKeyInValue ? readValue(group, row) : key);
+    }
+
+    private byte[] readKey(GroupDecoder group, int row) throws IOException {
+        scratch.clear();
+        group.writeKey(row, false, scratch);
+        return scratch.toByteArray();
+    }
+
+    private byte[] readValue(GroupDecoder group, int row) throws IOException {
+        scratch.clear();
+        group.writeValue(row, false, scratch);
+        return scratch.toByteArray();
+    }
+
+    private void markOrdinals(GroupDecoder group) {
+        if (dictionary != null) {
+            group.markOrdinals(dictionary, usedOrdinals);
+        }
+    }
+
+    private void requireRunning() throws InterruptedIOException {
+        if (isCancelled.getAsBoolean()) {
+            throw new InterruptedIOException("the store was closed during a purge");
+        }
+    }
+}
