@@ -1,5 +1,7 @@
 package com.nivaro.velocity.processor;
 
+import java.util.function.Consumer;
+import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.FormatVersions;
 import com.nivaro.velocity.processor.packing.EntryUnpacker;
@@ -119,15 +121,13 @@ public final class BackupEntries {
             if (index <= lastIndex) {
                 return;
             }
-            boolean isPacked = EntryUnpacker.isPacked(entry, 0);
-            int offset = isPacked ? unpacker.unpackEntry(entry, 0) : 0;
-            byte[] array = isPacked ? unpacker.getArray() : entry;
+            ByteReader commands = openEntry(entry, unpacker);
             if (completedStep == null) {
-                state.applyEntry(epoch, array, offset, null);
+                state.applyEntry(epoch, commands.getArray(), commands.getOffset(), null);
             } else {
                 state.applyEntry(
                         epoch,
-                        filterCommands(new ByteReader(array, offset, array.length - offset), completedStep),
+                        filterCommands(commands, completedStep),
                         0,
                         null);
             }
@@ -137,7 +137,19 @@ public final class BackupEntries {
             }
         }
 
-        /** Like {@link #markRestored(UUID, long, long, long)}, without a fence. */
+        /** Erases the keys of those {@code tombstones} that are new, and whose streams the partition has. */
+public void applyErasures(List<Tombstone> tombstones) {
+for (Tombstone tombstone : tombstones) {
+if (tombstone.streamId() < state.getSchema().getStreams().size() && !state.getTombstones().contains(tombstone)) {
+ByteWriter entry = new ByteWriter().writeLong(state.getLogTime());
+byte[] body = tombstone.write(new ByteWriter()).toByteArray();
+CommandType.ERASE.writeCommand(body, 0, body.length, entry);
+state.applyEntry(state.getEpoch(), entry.toByteArray(), 0, null);
+}
+}
+}
+
+/** Like {@link #markRestored(UUID, long, long, long)}, without a fence. */
         public void markRestored(UUID backupClusterId, long lostSinceMillis) {
             markRestored(backupClusterId, lostSinceMillis, 0, 0);
         }
@@ -157,7 +169,43 @@ public final class BackupEntries {
         }
     }
 
-    /** An omitted command is replaced, so that the others keep the positions that clients were given. */
+    /** Passes the tombstone of each erasure in a recorded {@code chunk} to {@code consumer}. */
+public static void visitErasures(byte[] chunk, Consumer<Tombstone> consumer) {
+visitErasures(FormatVersions.readVersion(new ByteReader(chunk), VERSION, "backup entries"), true, consumer);
+}
+
+/** The same for the {@code entries} of a {@code LogPage}. */
+public static void visitArchivedErasures(byte[] entries, Consumer<Tombstone> consumer) {
+visitErasures(new ByteReader(entries), false, consumer);
+}
+
+private static void visitErasures(ByteReader entries, boolean hasSteps, Consumer<Tombstone> consumer) {
+EntryUnpacker unpacker = new EntryUnpacker();
+while (entries.hasRemaining()) {
+entries.skipBytes(hasSteps ? 1 : 0);
+entries.readVarLong();
+entries.readVarLong();
+ByteReader entry = openEntry(entries.readSizedBytes(), unpacker);
+for (entry.readLong(); entry.hasRemaining(); ) {
+CommandType type = CommandType.read(entry);
+int length = entry.readVarInt();
+int start = entry.skipBytes(length);
+if (type == CommandType.ERASE) {
+consumer.accept(Tombstone.read(new ByteReader(entry.getArray(), start, length)));
+}
+}
+}
+}
+
+private static ByteReader openEntry(byte[] entry, EntryUnpacker unpacker) {
+if (!EntryUnpacker.isPacked(entry, 0)) {
+return new ByteReader(entry);
+}
+int offset = unpacker.unpackEntry(entry, 0);
+return new ByteReader(unpacker.getArray(), offset, unpacker.getArray().length - offset);
+}
+
+/** An omitted command is replaced, so that the others keep the positions that clients were given. */
     private static byte[] filterCommands(ByteReader entry, BackupStep completedStep) {
         ByteWriter filtered = new ByteWriter().writeLong(entry.readLong());
         while (entry.hasRemaining()) {

@@ -17,7 +17,9 @@ public record CheckpointSection(
         int tag,
         BiConsumer<PartitionComponents, ByteWriter> encoder,
         BiConsumer<PartitionComponents, ByteReader> decoder) {
-    /** One element per section, each with the next free tag. They are restored in this order. */
+    static final int TOMBSTONES_TAG = 40;
+
+/** One element per section, each with the next free tag. They are restored in this order. */
     public static final List<CheckpointSection> ALL = List.of(
             new CheckpointSection(
                     1,
@@ -36,8 +38,7 @@ public record CheckpointSection(
                     (components, section) -> components.archivedDecisions().writeCheckpoint(section),
                     (components, section) -> components.archivedDecisions().restoreCheckpoint(section)),
             new CheckpointSection(
-                    40,
-                    (components, section) -> components.erasures().writeCheckpoint(section),
+                    TOMBSTONES_TAG, (components, section) -> components.erasures().writeCheckpoint(section),
                     (components, section) -> components.erasures().restoreCheckpoint(section)),
             new CheckpointSection(
                     3,

@@ -1,5 +1,7 @@
 package com.nivaro.velocity.server.restore;
 
+import java.util.List;
+import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.engine.host.RestoredCheckpoint;
 import com.nivaro.velocity.processor.BackupEntries;
 import com.nivaro.velocity.processor.PartitionState;
@@ -13,7 +15,7 @@ import java.io.UncheckedIOException;
 import java.util.Objects;
 
 /** Fills the store of one partition: with the backup's checkpoint, and then with the entries that follow it. */
-record PartitionRestore(BackupTarget source, RestorePoint point, StoredPartition stored) {
+record PartitionRestore(BackupTarget source, RestorePoint point, StoredPartition stored, List<Tombstone> laterErasures) {
     /** Bounds the memory of the replayed records. */
     private static final long CHECKPOINT_BYTES = 64L << 20;
 
@@ -34,7 +36,8 @@ record PartitionRestore(BackupTarget source, RestorePoint point, StoredPartition
                 replay.replayArchivedEntries(entries);
                 limitMemory(state, replay.getLastIndex(), epoch);
             });
-            ArchiveHeader fence = point.fence();
+            replay.applyErasures(laterErasures);
+ArchiveHeader fence = point.fence();
             replay.markRestored(
                     point.catalog().clusterId(),
                     cutMillis,

@@ -2,6 +2,11 @@ package com.nivaro.velocity.simulator.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.processor.format.RecordPurge;
+import java.util.Set;
+import com.nivaro.velocity.processor.format.StoredHistory;
+import com.nivaro.velocity.protocol.Tombstone;
+import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.KeyStateRecord;
 import com.nivaro.velocity.processor.format.OutboxRecord;
@@ -35,7 +40,7 @@ final class CheckpointLog {
     /** The version of a record that checkpoint {@code index} puts. From {@code expiryIndex} on, it may be absent. */
     private record Put(int index, byte[] key, byte[] value, int expiryIndex) {}
 
-    private record Cut(List<Put> puts, List<byte[]> windowChunks, byte[] metadata) {}
+    private record Cut(List<Put> puts, List<byte[]> windowChunks, byte[] metadata, RecordPurge purge) {}
 
     private final SplittableRandom random;
     private final int retentionHours;
@@ -47,7 +52,18 @@ final class CheckpointLog {
 
     private long offset;
 
+private final boolean erasesKeys;
+private Tombstones tombstones = Tombstones.EMPTY;
+
+/** The cards that have been erased in both streams. */
+private final Map<String, Long> erasureOffsetsByCard = new LinkedHashMap<>();
+
     CheckpointLog(SplittableRandom random) {
+this(random, false);
+}
+
+CheckpointLog(SplittableRandom random, boolean erasesKeys) {
+this.erasesKeys = erasesKeys;
         this.random = random;
         retentionHours = random.nextInt(2, 40);
         cardCount = 1 << random.nextInt(2, 12);
@@ -65,7 +81,7 @@ final class CheckpointLog {
         }
         Cut cut = cuts.get(index - 1);
         var retention = new RecordExpiry.Stream(retentionHours * HOUR, (index - retentionHours) * HOUR);
-        var expiry = new RecordExpiry(index * HOUR, 0, index - WINDOW_COUNT, List.of(retention));
+        var expiry = new RecordExpiry(index * HOUR, 0, index - WINDOW_COUNT, List.of(retention), Set.of(), true, cut.purge);
         try (var records = new RecordGeneration(index)) {
             cut.puts.forEach(put -> records.put(put.key, 0, put.key.length, put.value, 0, put.value.length));
             store.writeCheckpoint(
@@ -87,6 +103,9 @@ final class CheckpointLog {
         }
         checkScan(store, index, 0);
         checkScan(store, index, 1);
+if (erasesKeys) {
+checkListing(store, index, createCard());
+}
         List<byte[]> chunks = new ArrayList<>();
         store.replayWindowChunks(chunks::add);
         assertThat(chunks)
@@ -95,16 +114,18 @@ final class CheckpointLog {
                         .toList());
     }
 
-    private static void checkRecord(PartitionStore store, int index, List<Put> versions) throws IOException {
+    private void checkRecord(PartitionStore store, int index, List<Put> versions) throws IOException {
         List<byte[]> keys = List.of(versions.getFirst().key);
         List<Put> stored = versions.stream().filter(put -> put.index <= index).toList();
-        boolean isRetained = !stored.isEmpty() && index < stored.getLast().expiryIndex;
+        boolean isRetained = !stored.isEmpty() && index < stored.getLast().expiryIndex && !isErased(keys.getFirst(), index);
         if (isRetained && !store.queryFilter(keys)[0]) {
             throw new AssertionError("the filter denies key=" + HexFormat.of().formatHex(keys.getFirst()));
         }
         byte[] value = store.readRecords(keys).getFirst();
-        if (isRetained
-                ? !Arrays.equals(value, stored.getLast().value)
+        if (value != null && isCovered(keys.getFirst(), store.getPurge().getPurgedOffset())) {
+throw new AssertionError("a purge has left key=" + HexFormat.of().formatHex(keys.getFirst()));
+}
+if (isRetained ? !Arrays.equals(value, stored.getLast().value)
                 : value != null && stored.stream().noneMatch(put -> Arrays.equals(value, put.value))) {
             throw new AssertionError("at index=%s, key=%s has value=%s; it was put at %s"
                     .formatted(
@@ -136,7 +157,7 @@ final class CheckpointLog {
 
             @Override
             public boolean visitRecord(byte[] key, byte[] value) {
-                if (EventRecord.decode(value).time() > cutoff) {
+                if (EventRecord.decode(value).time() > cutoff && !isErased(key, index)) {
                     actual.addAll(List.of(ByteBuffer.wrap(key), ByteBuffer.wrap(value)));
                 }
                 return true;
@@ -145,22 +166,79 @@ final class CheckpointLog {
         assertThat(actual)
                 .as("scan of streamId=%s at index=%s", streamId, index)
                 .isEqualTo(eventsByStream.get(streamId).stream()
-                        .filter(put -> put.index <= index && index < put.expiryIndex)
+                        .filter(put -> put.index <= index && index < put.expiryIndex && !isErased(put.key, index))
                         .flatMap(put -> Stream.of(put.key, put.value).map(ByteBuffer::wrap))
                         .toList());
     }
 
-    private Cut createCut(int index) {
+    /** Lists the events of stream 1 in pages of few reads. */
+private void checkListing(PartitionStore store, int index, String card) throws IOException {
+byte[] primaryKey = packTexts(card);
+List<ByteBuffer> actual = new ArrayList<>();
+store.queryHistory(history -> {
+for (long endOffset = Long.MAX_VALUE; endOffset > 0; ) {
+endOffset = history.scanKeyEvents(new StoredHistory.KeyRange(1, primaryKey, endOffset, Long.MIN_VALUE, 3), (key, _) -> actual.add(ByteBuffer.wrap(key)));
+}
+});
+if (!erasureOffsetsByCard.containsKey(card)) {
+assertThat(actual.reversed()).as("listing of card=%s at index=%s", card, index)
+.isEqualTo(eventsByStream.get(1).stream()
+.filter(put -> put.index <= index && Arrays.equals(put.key, put.key.length - primaryKey.length, put.key.length, primaryKey, 0, primaryKey.length))
+.map(put -> ByteBuffer.wrap(put.key)).toList());
+}
+}
+
+/** Returns the offset of the last erasure up to the checkpoint with {@code index}. */
+long getErasureOffset(int index) {
+return index == 0 ? 0 : cuts.get(index - 1).purge.settledOffset();
+}
+
+/** Returns the cards that were erased up to {@code lastOffset}. */
+List<String> listErasedCards(long lastOffset) {
+return erasureOffsetsByCard.entrySet().stream().filter(entry -> entry.getValue() <= lastOffset).map(Map.Entry::getKey).toList();
+}
+
+private boolean isErased(byte[] key, int index) {
+return index > 0 && cuts.get(index - 1).purge.tombstones().coversRecord(key, key);
+}
+
+private boolean isCovered(byte[] key, long lastOffset) {
+return tombstones.coversRecord(key, key) && new RecordPurge(tombstones, 0, 0).selectTombstones(lastOffset).coversRecord(key, key);
+}
+
+private void eraseCard(String card, int index) {
+byte[] key = packTexts(card);
+if (!erasureOffsetsByCard.containsKey(card)) {
+for (int streamId = 0; streamId < eventsByStream.size(); streamId++) {
+tombstones = tombstones.withEntry(new Tombstones.Entry(Tombstone.create(streamId, key, 0, key.length), ++offset, index * HOUR));
+}
+erasureOffsetsByCard.put(card, offset);
+}
+}
+
+private String createCard() {
+return "card-" + new UUID(0, random.nextInt(cardCount) * 0x9E3779B97F4A7C15L);
+}
+
+private Cut createCut(int index) {
         List<Put> puts = new ArrayList<>();
         for (int count = random.nextInt(random.nextInt(8) == 0 ? 600 : 40); count > 0; count--) {
             Put put = createPut(index);
+if (tombstones.coversRecord(put.key, put.value)) {
+eventsByStream.forEach(events -> events.remove(put));
+continue;
+}
             puts.add(put);
             versionsByKey
                     .computeIfAbsent(ByteBuffer.wrap(put.key), _ -> new ArrayList<>())
                     .add(put);
         }
         List<byte[]> chunks = random.nextInt(4) == 0 ? List.of() : List.of(createBytes(3000), createBytes(3000));
-        return new Cut(puts, chunks, createBytes(2000));
+        for (int count = erasesKeys && random.nextInt(3) == 0 ? 1 + cardCount / 64 : 0; count > 0; count--) {
+eraseCard(createCard(), index);
+}
+long lastOffset = tombstones.isEmpty() ? 0 : tombstones.listEntries().getLast().offset();
+return new Cut(puts, chunks, createBytes(2000), new RecordPurge(tombstones, lastOffset, offset));
     }
 
     private Put createPut(int index) {
@@ -182,7 +260,7 @@ final class CheckpointLog {
                 .writeVarLong(0)
                 .writeSignedVarLong(random.nextLong())
                 .toByteArray();
-        String card = "card-" + new UUID(0, random.nextInt(cardCount) * 0x9E3779B97F4A7C15L);
+        String card = createCard();
         if (kind < 35) {
             byte[] name = packTexts(card);
             return new Put(

@@ -2,6 +2,11 @@ package com.nivaro.velocity.simulator.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import com.nivaro.velocity.storage.file.Directories;
+import java.nio.file.Files;
+import java.nio.charset.StandardCharsets;
 import com.nivaro.velocity.simulator.filesystem.FileFault;
 import com.nivaro.velocity.simulator.filesystem.SimulatedFileSystem;
 import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
@@ -22,6 +27,10 @@ import java.util.function.Predicate;
 /** Two replicas that write the checkpoints of one log and copy from each other, with a fault in many of the steps. */
 final class StoreCrashRun implements AutoCloseable {
     private static final int STEP_COUNT = 150;
+
+/** A running purge and the next one each wait for window segments, and then for spilled deltas. */
+private static final int PURGE_CHECKPOINT_COUNT = 16;
+
     private static final ReceiveOptions ONE_LOG = new ReceiveOptions(0, (_, _) -> true, true);
 
     private interface FileAction {
@@ -32,14 +41,16 @@ final class StoreCrashRun implements AutoCloseable {
     private final CheckpointLog log;
     private final CheckpointOptions options;
     private final boolean damagesFiles;
+private final boolean erasesKeys;
     private final List<Replica> replicas;
     private final Map<String, Long> eventCounts = new TreeMap<>();
     private final List<String> trace = new ArrayList<>();
 
-    private StoreCrashRun(long seed, Predicate<Path> isSyncIgnored) {
+    private StoreCrashRun(long seed, Predicate<Path> isSyncIgnored, boolean erasesKeys) {
+this.erasesKeys = erasesKeys;
         random = new SplittableRandom(seed);
-        log = new CheckpointLog(random.split());
-        options = SimulatedStore.createOptions(1, random);
+        log = new CheckpointLog(random.split(), erasesKeys);
+        options = SimulatedStore.createOptions(1, random).withPurgeInterval(0);
         // Where damage is expected, damage that the store itself has caused would pass.
         damagesFiles = random.nextInt(3) == 0;
         replicas = List.of(new Replica("a"), new Replica("b"));
@@ -48,7 +59,11 @@ final class StoreCrashRun implements AutoCloseable {
 
     /** Returns how often each event has occurred, or throws an {@link AssertionError}. */
     static Map<String, Long> runSeed(long seed, Predicate<Path> isSyncIgnored) {
-        try (var run = new StoreCrashRun(seed, isSyncIgnored)) {
+return runSeed(seed, isSyncIgnored, false);
+}
+
+static Map<String, Long> runSeed(long seed, Predicate<Path> isSyncIgnored, boolean erasesKeys) {
+try (var run = new StoreCrashRun(seed, isSyncIgnored, erasesKeys)) {
             try {
                 run.runSteps();
             } catch (AssertionError | RuntimeException failure) {
@@ -73,8 +88,10 @@ final class StoreCrashRun implements AutoCloseable {
         }
         for (Replica replica : replicas) {
             replica.restart(true);
-            replica.checkContent(1);
-            replica.runAction("scrub", () -> replica.getStore().getVerifier().verifyChecksums());
+            replica.checkContent(1); replica.runAction("scrub", () -> replica.getStore().getVerifier().verifyChecksums());
+if (erasesKeys && !replica.isDamaged) {
+replica.runAction("purge", replica::completePurge);
+}
         }
     }
 
@@ -101,11 +118,13 @@ final class StoreCrashRun implements AutoCloseable {
             });
         } else if (action < 55) {
             replica.runWithFault("maintenance", () -> {
-                for (int count = random.nextInt(1, 8);
+                for (int count = random.nextInt(1, erasesKeys ? 60 : 8);
                         count > 0 && replica.getStore().tryRunMaintenance();
                         count--) {
-                    countEvent("maintenance_steps");
-                }
+                    countEvent("maintenance_steps"); }
+if (replica.getStore().getPurge().needsCleanup() && replica.getStore().getPurge().tryCompleteCleanup(() -> () -> true)) {
+countEvent("purges");
+}
             });
         } else {
             replica.writeCheckpoint();
@@ -192,7 +211,33 @@ final class StoreCrashRun implements AutoCloseable {
                     : getStore().getSnapshots().linkCheckpoint(0);
         }
 
-        void runWithFault(String description, FileAction action) {
+        /** Without faults, the erasures so far are purged within a few checkpoints, and no file names their cards. */
+void completePurge() throws IOException {
+for (int count = 0; count < PURGE_CHECKPOINT_COUNT; count++) {
+log.writeCheckpoint(getStore(), CheckpointLog.getIndex(getStore()) + 1);
+while (getStore().tryRunMaintenance()) {}
+}
+// They would be deleted after some minutes.
+Directories.deleteRecursively(fileSystem.getPath("/state/partition-0/incoming"));
+Directories.deleteRecursively(fileSystem.getPath("/state/partition-0/catch-up"));
+for (int count = 0; count < 2; count++) {
+getStore().getPurge().tryCompleteCleanup(() -> () -> true);
+}
+long purgedOffset = getStore().getPurge().getPurgedOffset();
+assertThat(purgedOffset).isGreaterThanOrEqualTo(log.getErasureOffset(CheckpointLog.getIndex(getStore()) - PURGE_CHECKPOINT_COUNT));
+log.checkStore(getStore(), 1);
+List<String> cards = log.listErasedCards(purgedOffset);
+Deque<Path> paths = new ArrayDeque<>(List.of(fileSystem.getPath("/state")));
+for (Path path = paths.poll(); path != null; path = paths.poll()) {
+if (Files.isDirectory(path)) {
+paths.addAll(Directories.listChildren(path));
+} else {
+assertThat(cards).as("cards in %s", path).noneMatch(new String(Files.readAllBytes(path), StandardCharsets.ISO_8859_1)::contains);
+}
+}
+}
+
+void runWithFault(String description, FileAction action) {
             scheduleFault(0.5);
             runAction(description, action);
             recoverFromFault();

@@ -33,7 +33,7 @@ public record Manifest(
         HistoryState history,
         @Nullable StoredCheckpoint checkpoint,
         PurgeState purge) {
-    static final String FILE_NAME = "manifest";
+    public static final String FILE_NAME = "manifest";
 
     /** Covers every file that the manifest refers to. {@link V010Migration} reads version 1. */
     private static final int FORMAT_VERSION = 2;
@@ -137,8 +137,7 @@ public record Manifest(
 
     /** Returns whether release 0.1.0 wrote the manifest in {@code directory}. */
     static boolean isV010Format(Path directory) throws IOException {
-        ByteReader in = readContent(directory);
-        return in.getRemaining() >= Integer.BYTES && in.readInt() == V010_FORMAT_VERSION;
+        return isV010Format(readContent(directory));
     }
 
     /** Returns the verified bytes of the manifest in {@code directory}, of any format version. */
@@ -150,9 +149,20 @@ public record Manifest(
 
     /** An unknown version or another partition's manifest is an error but not damage, so nothing is reset. */
     static Manifest readFrom(Path directory, int expectedPartition) throws IOException {
-        Path path = directory.resolve(FILE_NAME);
-        ByteReader in = readContent(directory);
-        try {
+        return decode(readContent(directory), directory.resolve(FILE_NAME).toString(), expectedPartition);
+}
+
+/** Returns the checkpoint in the {@code content} of the manifest at {@code location}, or null if it is of release 0.1.0. */
+public static @Nullable StoredCheckpoint decodeCheckpoint(byte[] content, String location, int partition) throws IOException {
+return isV010Format(new ByteReader(content)) ? null : decode(new ByteReader(content), location, partition).checkpoint;
+}
+
+private static boolean isV010Format(ByteReader in) {
+return in.getRemaining() >= Integer.BYTES && in.readInt() == V010_FORMAT_VERSION;
+}
+
+private static Manifest decode(ByteReader in, String path, int expectedPartition) throws IOException {
+try {
             int version = in.readInt();
             if (version != FORMAT_VERSION) {
                 throw new IOException("%s has format version %s; this release reads 1 to %s"
