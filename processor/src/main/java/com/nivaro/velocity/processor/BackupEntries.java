@@ -1,13 +1,12 @@
 package com.nivaro.velocity.processor;
 
-import java.util.function.Consumer;
-import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.FormatVersions;
 import com.nivaro.velocity.processor.packing.EntryUnpacker;
 import com.nivaro.velocity.processor.state.ArchiveProgress;
 import com.nivaro.velocity.processor.state.PartitionLineage;
 import com.nivaro.velocity.processor.state.RestoreGuard;
+import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.BackupStep;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,11 +125,7 @@ public final class BackupEntries {
             if (completedStep == null) {
                 state.applyEntry(epoch, commands.getArray(), commands.getOffset(), null);
             } else {
-                state.applyEntry(
-                        epoch,
-                        filterCommands(commands, completedStep),
-                        0,
-                        null);
+                state.applyEntry(epoch, filterCommands(commands, completedStep), 0, null);
             }
             lastIndex = index;
             if (completedStep == null || completedStep.compareTo(BackupStep.END_WRITES) < 0) {
@@ -138,18 +134,19 @@ public final class BackupEntries {
         }
 
         /** Erases the keys of those {@code tombstones} that are new, and whose streams the partition has. */
-public void applyErasures(List<Tombstone> tombstones) {
-for (Tombstone tombstone : tombstones) {
-if (tombstone.streamId() < state.getSchema().getStreams().size() && !state.getTombstones().contains(tombstone)) {
-ByteWriter entry = new ByteWriter().writeLong(state.getLogTime());
-byte[] body = tombstone.write(new ByteWriter()).toByteArray();
-CommandType.ERASE.writeCommand(body, 0, body.length, entry);
-state.applyEntry(state.getEpoch(), entry.toByteArray(), 0, null);
-}
-}
-}
+        public void applyErasures(List<Tombstone> tombstones) {
+            for (Tombstone tombstone : tombstones) {
+                if (tombstone.streamId() < state.getSchema().getStreams().size()
+                        && !state.getTombstones().contains(tombstone)) {
+                    ByteWriter entry = new ByteWriter().writeLong(state.getLogTime());
+                    byte[] body = tombstone.write(new ByteWriter()).toByteArray();
+                    CommandType.ERASE.writeCommand(body, 0, body.length, entry);
+                    state.applyEntry(state.getEpoch(), entry.toByteArray(), 0, null);
+                }
+            }
+        }
 
-/** Like {@link #markRestored(UUID, long, long, long)}, without a fence. */
+        /** Like {@link #markRestored(UUID, long, long, long)}, without a fence. */
         public void markRestored(UUID backupClusterId, long lostSinceMillis) {
             markRestored(backupClusterId, lostSinceMillis, 0, 0);
         }
@@ -170,42 +167,42 @@ state.applyEntry(state.getEpoch(), entry.toByteArray(), 0, null);
     }
 
     /** Passes the tombstone of each erasure in a recorded {@code chunk} to {@code consumer}. */
-public static void visitErasures(byte[] chunk, Consumer<Tombstone> consumer) {
-visitErasures(FormatVersions.readVersion(new ByteReader(chunk), VERSION, "backup entries"), true, consumer);
-}
+    public static void visitErasures(byte[] chunk, Consumer<Tombstone> consumer) {
+        visitErasures(FormatVersions.readVersion(new ByteReader(chunk), VERSION, "backup entries"), true, consumer);
+    }
 
-/** The same for the {@code entries} of a {@code LogPage}. */
-public static void visitArchivedErasures(byte[] entries, Consumer<Tombstone> consumer) {
-visitErasures(new ByteReader(entries), false, consumer);
-}
+    /** The same for the {@code entries} of a {@code LogPage}. */
+    public static void visitArchivedErasures(byte[] entries, Consumer<Tombstone> consumer) {
+        visitErasures(new ByteReader(entries), false, consumer);
+    }
 
-private static void visitErasures(ByteReader entries, boolean hasSteps, Consumer<Tombstone> consumer) {
-EntryUnpacker unpacker = new EntryUnpacker();
-while (entries.hasRemaining()) {
-entries.skipBytes(hasSteps ? 1 : 0);
-entries.readVarLong();
-entries.readVarLong();
-ByteReader entry = openEntry(entries.readSizedBytes(), unpacker);
-for (entry.readLong(); entry.hasRemaining(); ) {
-CommandType type = CommandType.read(entry);
-int length = entry.readVarInt();
-int start = entry.skipBytes(length);
-if (type == CommandType.ERASE) {
-consumer.accept(Tombstone.read(new ByteReader(entry.getArray(), start, length)));
-}
-}
-}
-}
+    private static void visitErasures(ByteReader entries, boolean hasSteps, Consumer<Tombstone> consumer) {
+        EntryUnpacker unpacker = new EntryUnpacker();
+        while (entries.hasRemaining()) {
+            entries.skipBytes(hasSteps ? 1 : 0);
+            entries.readVarLong();
+            entries.readVarLong();
+            ByteReader entry = openEntry(entries.readSizedBytes(), unpacker);
+            for (entry.readLong(); entry.hasRemaining(); ) {
+                CommandType type = CommandType.read(entry);
+                int length = entry.readVarInt();
+                int start = entry.skipBytes(length);
+                if (type == CommandType.ERASE) {
+                    consumer.accept(Tombstone.read(new ByteReader(entry.getArray(), start, length)));
+                }
+            }
+        }
+    }
 
-private static ByteReader openEntry(byte[] entry, EntryUnpacker unpacker) {
-if (!EntryUnpacker.isPacked(entry, 0)) {
-return new ByteReader(entry);
-}
-int offset = unpacker.unpackEntry(entry, 0);
-return new ByteReader(unpacker.getArray(), offset, unpacker.getArray().length - offset);
-}
+    private static ByteReader openEntry(byte[] entry, EntryUnpacker unpacker) {
+        if (!EntryUnpacker.isPacked(entry, 0)) {
+            return new ByteReader(entry);
+        }
+        int offset = unpacker.unpackEntry(entry, 0);
+        return new ByteReader(unpacker.getArray(), offset, unpacker.getArray().length - offset);
+    }
 
-/** An omitted command is replaced, so that the others keep the positions that clients were given. */
+    /** An omitted command is replaced, so that the others keep the positions that clients were given. */
     private static byte[] filterCommands(ByteReader entry, BackupStep completedStep) {
         ByteWriter filtered = new ByteWriter().writeLong(entry.readLong());
         while (entry.hasRemaining()) {

@@ -31,8 +31,8 @@ public final class StatusCommand extends ClientCommand {
         }
         heading += status.nodes().stream()
                 .map(node -> new NodeConditions(node.id(), node.counters()))
-.flatMap(node -> Stream.concat(node.listForecasts().stream(), node.listPurgeNotes().stream()))
-.map(note -> note + "\n")
+                .flatMap(node -> Stream.concat(node.listForecasts().stream(), node.listPurgeNotes().stream()))
+                .map(note -> note + "\n")
                 .collect(Collectors.joining());
         return new Output(
                 ResultJson.toJson(status),

@@ -79,12 +79,15 @@ public record NodeConditions(int nodeId, Map<String, Long> counters) {
     }
 
     /** Returns the progress of the removal of erased keys, which is no problem. */
-public List<String> listPurgeNotes() {
-long erasureCount = getCounter(ShardStatus.UNPURGED_ERASURE_COUNT);
-return erasureCount == 0 ? List.of() : List.of("node %s has yet to remove %s erased key(s) from the files of its replicas".formatted(nodeId, erasureCount));
-}
+    public List<String> listPurgeNotes() {
+        long erasureCount = getCounter(ShardStatus.UNPURGED_ERASURE_COUNT);
+        return erasureCount == 0
+                ? List.of()
+                : List.of("node %s has yet to remove %s erased key(s) from the files of its replicas"
+                        .formatted(nodeId, erasureCount));
+    }
 
-/** Returns why this node and {@code peer} cannot serve together, apart from their own problems. */
+    /** Returns why this node and {@code peer} cannot serve together, apart from their own problems. */
     public List<String> listPairProblems(NodeConditions peer) {
         List<String> problems = new ArrayList<>(listLinkProblems(peer));
         problems.addAll(peer.listLinkProblems(this));

@@ -9,8 +9,6 @@ package com.nivaro.velocity.processor.format;
 public record RecordPurge(Tombstones tombstones, long settledOffset, long releasedOffset) {
     public static final RecordPurge NONE = new RecordPurge(Tombstones.EMPTY, 0, 0);
 
-    
-
     /** Returns the tombstones whose offset is at most {@code lastOffset}. */
     public Tombstones selectTombstones(long lastOffset) {
         return new Tombstones(tombstones.listEntries().stream()

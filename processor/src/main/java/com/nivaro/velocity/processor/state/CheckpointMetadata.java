@@ -1,8 +1,8 @@
 package com.nivaro.velocity.processor.state;
 
-import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.aggregate.InexactTotals;
 import com.nivaro.velocity.processor.compiler.SchemaException;
+import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -116,14 +116,15 @@ public record CheckpointMetadata(int partition, int partitionCount, List<Checkpo
     }
 
     /** Decodes only the tombstones of a checkpoint. */
-public static Tombstones readTombstones(byte[] encoded) {
-ByteReader metadata = new ByteReader(encoded);
-return metadata.readByte() == TAGGED_VERSION
-? TaggedSections.read(metadata).decodeSection(CheckpointSection.TOMBSTONES_TAG, Tombstones.EMPTY, Tombstones::read)
-: Tombstones.EMPTY;
-}
+    public static Tombstones readTombstones(byte[] encoded) {
+        ByteReader metadata = new ByteReader(encoded);
+        return metadata.readByte() == TAGGED_VERSION
+                ? TaggedSections.read(metadata)
+                        .decodeSection(CheckpointSection.TOMBSTONES_TAG, Tombstones.EMPTY, Tombstones::read)
+                : Tombstones.EMPTY;
+    }
 
-private void restorePositionalMembers(int version, ByteReader metadata, PartitionComponents components) {
+    private void restorePositionalMembers(int version, ByteReader metadata, PartitionComponents components) {
         boolean isV010Format = version == V010_VERSION;
         boolean hasDataLoss = version == DATA_LOSS_VERSION;
         int storedPartition = metadata.readVarInt();

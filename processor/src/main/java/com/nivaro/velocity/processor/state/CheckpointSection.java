@@ -19,7 +19,7 @@ public record CheckpointSection(
         BiConsumer<PartitionComponents, ByteReader> decoder) {
     static final int TOMBSTONES_TAG = 40;
 
-/** One element per section, each with the next free tag. They are restored in this order. */
+    /** One element per section, each with the next free tag. They are restored in this order. */
     public static final List<CheckpointSection> ALL = List.of(
             new CheckpointSection(
                     1,
@@ -38,7 +38,8 @@ public record CheckpointSection(
                     (components, section) -> components.archivedDecisions().writeCheckpoint(section),
                     (components, section) -> components.archivedDecisions().restoreCheckpoint(section)),
             new CheckpointSection(
-                    TOMBSTONES_TAG, (components, section) -> components.erasures().writeCheckpoint(section),
+                    TOMBSTONES_TAG,
+                    (components, section) -> components.erasures().writeCheckpoint(section),
                     (components, section) -> components.erasures().restoreCheckpoint(section)),
             new CheckpointSection(
                     3,

@@ -1,11 +1,11 @@
 package com.nivaro.velocity.processor.state;
 
-import java.util.Arrays;
-import java.util.stream.IntStream;
-import com.nivaro.velocity.processor.format.RecordPurge;
 import com.nivaro.velocity.processor.aggregate.ReplayRanges;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
+import com.nivaro.velocity.processor.format.RecordPurge;
 import com.nivaro.velocity.processor.format.Tombstones;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** Computes the {@link RecordPurge} of each checkpoint of one replica. It is not stored: after a start it takes one more checkpoint. */
 public final class PurgeBounds {
@@ -40,7 +40,8 @@ public final class PurgeBounds {
         }
         long releasedOffset = components.progress().getOffset();
         for (StreamDefinition stream : components.getSchema().getStreams()) {
-            for (ReplayRanges.Range range : components.windows().getReplayRanges(stream.id()).listRanges()) {
+            for (ReplayRanges.Range range :
+                    components.windows().getReplayRanges(stream.id()).listRanges()) {
                 releasedOffset = Math.min(releasedOffset, range.getFirstOffset() - 1);
             }
         }
@@ -60,6 +61,7 @@ public final class PurgeBounds {
 
     private boolean isMarkTrimmed() {
         return IntStream.range(0, markedSequences.length)
-                .allMatch(destination -> components.outbox().getTrimmedSequence(destination) >= markedSequences[destination]);
+                .allMatch(destination ->
+                        components.outbox().getTrimmedSequence(destination) >= markedSequences[destination]);
     }
 }

@@ -1,29 +1,29 @@
 package com.nivaro.velocity.server.restore;
 
+import com.nivaro.velocity.processor.BackupEntries;
+import com.nivaro.velocity.processor.format.Tombstones;
+import com.nivaro.velocity.processor.state.CheckpointMetadata;
+import com.nivaro.velocity.protocol.Tombstone;
+import com.nivaro.velocity.protocol.codec.LittleEndian;
 import com.nivaro.velocity.server.backup.BackupSettings;
 import com.nivaro.velocity.storage.archive.ArchiveLog;
-import java.util.Arrays;
+import com.nivaro.velocity.storage.archive.LogSection;
 import com.nivaro.velocity.storage.backup.BackupCatalog;
-import com.nivaro.velocity.processor.BackupEntries;
 import com.nivaro.velocity.storage.backup.BackupTarget;
-import com.nivaro.velocity.processor.state.CheckpointMetadata;
-import java.util.Comparator;
+import com.nivaro.velocity.storage.backup.ParallelTasks;
+import com.nivaro.velocity.storage.checkpoint.StoredCheckpoint;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.stream.IntStream;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
-import com.nivaro.velocity.protocol.codec.LittleEndian;
-import com.nivaro.velocity.storage.archive.LogSection;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import com.nivaro.velocity.storage.backup.ParallelTasks;
-import java.util.Set;
-import com.nivaro.velocity.storage.checkpoint.StoredCheckpoint;
-import java.util.stream.Stream;
-import com.nivaro.velocity.protocol.Tombstone;
-import com.nivaro.velocity.processor.format.Tombstones;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The erasures that a backup target has recorded after the checkpoints of a {@link RestorePoint}. A restore repeats them, so that an
@@ -97,7 +97,8 @@ final class LaterErasures {
         ParallelTasks.runForEach(log.listObjects().tailMap(firstSequence).keySet(), THREAD_COUNT, sequence -> {
             try {
                 for (LogSection section : log.readContent(sequence).sections()) {
-                    BackupEntries.visitArchivedErasures(section.entries(), tombstonesByPartition.get(section.partition())::add);
+                    BackupEntries.visitArchivedErasures(
+                            section.entries(), tombstonesByPartition.get(section.partition())::add);
                 }
             } catch (DamagedStoreException damage) {
                 logDamage(damage);
@@ -115,16 +116,18 @@ final class LaterErasures {
     }
 
     private void runForEachPartition(ParallelTasks.Task<Integer> task) throws IOException {
-        ParallelTasks.runForEach(IntStream.range(0, tombstonesByPartition.size()).boxed().toList(), THREAD_COUNT, task);
+        ParallelTasks.runForEach(
+                IntStream.range(0, tombstonesByPartition.size()).boxed().toList(), THREAD_COUNT, task);
     }
 
     /** A restored cluster has a new id, but keeps the secret. */
-private static boolean isOfSameCluster(BackupCatalog first, BackupCatalog second) {
-return first.getPartitionCount() == second.getPartitionCount()
-&& BackupSettings.decode(first.settings()).secretFingerprint() == BackupSettings.decode(second.settings()).secretFingerprint();
-}
+    private static boolean isOfSameCluster(BackupCatalog first, BackupCatalog second) {
+        return first.getPartitionCount() == second.getPartitionCount()
+                && BackupSettings.decode(first.settings()).secretFingerprint()
+                        == BackupSettings.decode(second.settings()).secretFingerprint();
+    }
 
-private static void logDamage(DamagedStoreException damage) {
+    private static void logDamage(DamagedStoreException damage) {
         LOGGER.warn("the restore can lack later erasures, which must then be repeated: {}", damage.getMessage());
     }
 }

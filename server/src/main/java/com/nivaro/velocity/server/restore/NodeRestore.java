@@ -66,7 +66,7 @@ public final class NodeRestore {
 
     private final BackupTarget source;
     private final RestorePoint point;
-private final LaterErasures erasures;
+    private final LaterErasures erasures;
     private final BackupCatalog catalog;
     private final BackupSettings settings;
     private final Schema schema;
@@ -77,7 +77,7 @@ private final LaterErasures erasures;
     private @Nullable UUID createdClusterId;
 
     NodeRestore(BackupTarget source, RestorePoint point) throws IOException {
-erasures = new LaterErasures(source, point);
+        erasures = new LaterErasures(source, point);
         this.source = source;
         this.point = point;
         catalog = point.catalog();
@@ -218,7 +218,8 @@ erasures = new LaterErasures(source, point);
     /** The fence and the later erasures are part of the restored state, so all nodes need the same. */
     private long getClusterIdSuffix() {
         long fenceSequence = point.fence() == null ? 0 : point.fence().sequence();
-        return (catalog.cutTime().toEpochMilli() ^ Long.reverse(fenceSequence) >>> 16 ^ erasures.computeHash()) & CLUSTER_ID_SUFFIX_MASK;
+        return (catalog.cutTime().toEpochMilli() ^ Long.reverse(fenceSequence) >>> 16 ^ erasures.computeHash())
+                & CLUSTER_ID_SUFFIX_MASK;
     }
 
     private void requireMatchingConfig(NodeConfig config) {
@@ -233,7 +234,7 @@ erasures = new LaterErasures(source, point);
             throw new ConfigException(
                     ("cluster_id=%s was not made for backup id=%s. If no node has been restored yet, set"
                                     + " `cluster_id: %s` on every node; otherwise give --id of the backup that the others used."
- + " If the target has recorded an erasure since then, restore every node again")
+                                    + " If the target has recorded an erasure since then, restore every node again")
                             .formatted(clusterId, catalog.getId(), createClusterId()));
         }
     }
@@ -263,7 +264,8 @@ erasures = new LaterErasures(source, point);
                 var stored = new StoredPartition(
                         partition, catalog.getPartitionCount(), schema, storage.openPartition(partition));
                 lostSinceMillis.accumulateAndGet(
-                        new PartitionRestore(source, point, stored, erasures.listTombstones(partition)).restorePartition(download, computeCutMillis()),
+                        new PartitionRestore(source, point, stored, erasures.listTombstones(partition))
+                                .restorePartition(download, computeCutMillis()),
                         Math::min);
                 restored.put(partition, stored);
                 completionListener.accept(partition);

@@ -1,10 +1,9 @@
 package com.nivaro.velocity.server.restore;
 
-import java.util.List;
-import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.engine.host.RestoredCheckpoint;
 import com.nivaro.velocity.processor.BackupEntries;
 import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.server.storage.StoredPartition;
 import com.nivaro.velocity.storage.archive.ArchiveHeader;
@@ -12,10 +11,12 @@ import com.nivaro.velocity.storage.archive.LogDownload;
 import com.nivaro.velocity.storage.backup.BackupTarget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Objects;
 
 /** Fills the store of one partition: with the backup's checkpoint, and then with the entries that follow it. */
-record PartitionRestore(BackupTarget source, RestorePoint point, StoredPartition stored, List<Tombstone> laterErasures) {
+record PartitionRestore(
+        BackupTarget source, RestorePoint point, StoredPartition stored, List<Tombstone> laterErasures) {
     /** Bounds the memory of the replayed records. */
     private static final long CHECKPOINT_BYTES = 64L << 20;
 
@@ -37,7 +38,7 @@ record PartitionRestore(BackupTarget source, RestorePoint point, StoredPartition
                 limitMemory(state, replay.getLastIndex(), epoch);
             });
             replay.applyErasures(laterErasures);
-ArchiveHeader fence = point.fence();
+            ArchiveHeader fence = point.fence();
             replay.markRestored(
                     point.catalog().clusterId(),
                     cutMillis,

@@ -3,34 +3,34 @@ package com.nivaro.velocity.server.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.concurrent.CompletableFuture;
 import com.nivaro.velocity.client.DecisionRequest;
-import java.time.Duration;
-import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.client.Event;
-import java.nio.file.Files;
-import java.io.IOException;
-import com.nivaro.velocity.server.InProcessCluster;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import java.util.List;
 import com.nivaro.velocity.client.ListRequest;
-import com.nivaro.velocity.server.restore.NodeRestore;
-import java.nio.file.Path;
 import com.nivaro.velocity.client.ReadOptions;
-import com.nivaro.velocity.server.restore.RestoreSelection;
-import com.nivaro.velocity.protocol.ShardStatus;
-import com.nivaro.velocity.server.restore.StoredBackups;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
-import java.util.UUID;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.ShardStatus;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.server.InProcessCluster;
+import com.nivaro.velocity.server.restore.NodeRestore;
+import com.nivaro.velocity.server.restore.RestoreSelection;
+import com.nivaro.velocity.server.restore.StoredBackups;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Erases a key with distinctive values, and searches every file of the nodes, of a later backup and of its restore. */
 @Tag("extended")
@@ -40,7 +40,8 @@ final class ErasedFilesTest {
     private static final String ERASED_EMAIL = "erased.holder@example.org";
     private static final String ERASED_NOTE = "confidential-refund-note";
     private static final long ERASED_AMOUNT = 987_654_321_987L;
-    private static final FileSearch SEARCH = new FileSearch(List.of(ERASED_CARD, ERASED_EMAIL, ERASED_NOTE), ERASED_AMOUNT);
+    private static final FileSearch SEARCH =
+            new FileSearch(List.of(ERASED_CARD, ERASED_EMAIL, ERASED_NOTE), ERASED_AMOUNT);
     private static final int CARD_COUNT = 20;
     private static final int EVENTS_PER_CARD = 150;
     private static final Duration PURGE_TIMEOUT = Duration.ofMinutes(5);
@@ -130,7 +131,8 @@ final class ErasedFilesTest {
         }
         assertThat(SEARCH.findFiles(directory.resolve("restored"))).isEmpty();
 
-        try (InProcessCluster restored = restoreCluster(new StoredBackups(earlierBackups).openBackup(earlierId), "reverted");
+        try (InProcessCluster restored =
+                        restoreCluster(new StoredBackups(earlierBackups).openBackup(earlierId), "reverted");
                 VelocityClient client = restored.connectClient()) {
             client.acceptRestore();
             assertErasedAlone(client);
@@ -156,7 +158,9 @@ final class ErasedFilesTest {
             try (InProcessCluster restored = fixture.restoreCluster(cutTime, RestoreSelection.Fencing.NONE);
                     VelocityClient client = restored.connectClient()) {
                 assertErased(() -> client.readEvent(STREAM, "card-1", "charge-1", ReadOptions.DEFAULTS));
-                assertThat(client.readEvent(STREAM, "card-2", "charge-2", ReadOptions.DEFAULTS).event()).isNotNull();
+                assertThat(client.readEvent(STREAM, "card-2", "charge-2", ReadOptions.DEFAULTS)
+                                .event())
+                        .isNotNull();
             }
         }
     }
@@ -171,7 +175,10 @@ final class ErasedFilesTest {
         }
         for (String card : listCards()) {
             client.decide(STREAM, createRefund(card));
-            client.decide(STREAM, DecisionRequest.of("set_limit", "limit-" + listCards().indexOf(card), card).with("limit", getAmount(card)));
+            client.decide(
+                    STREAM,
+                    DecisionRequest.of("set_limit", "limit-" + listCards().indexOf(card), card)
+                            .with("limit", getAmount(card)));
         }
     }
 
@@ -180,18 +187,25 @@ final class ErasedFilesTest {
         assertErased(() -> client.decide(STREAM, createRefund(ERASED_CARD)));
         assertErased(() -> client.findOutcome(STREAM, "refund", "refund-0"));
         for (String card : listCards().subList(1, CARD_COUNT)) {
-            assertThat(client.append(STREAM, createEvent(card, 1)).isDuplicate()).isTrue();
+            assertThat(client.append(STREAM, createEvent(card, 1)).isDuplicate())
+                    .isTrue();
             assertThat(client.decide(STREAM, createRefund(card)).replayed()).isTrue();
             for (int nodeId : InProcessCluster.NODE_IDS) {
                 ReadOptions options = ReadOptions.DEFAULTS.withPinnedNode(nodeId);
-                assertThat(client.listEvents(STREAM, ListRequest.forKey(card).withLimit(1000), options).events())
+                assertThat(client.listEvents(STREAM, ListRequest.forKey(card).withLimit(1000), options)
+                                .events())
                         .hasSize(EVENTS_PER_CARD)
                         .allMatch(event -> getEmail(card).equals(event.fields().get("email")));
-                assertThat(client.readState(STREAM, "card", card, options).state()).containsEntry("limit", getAmount(card));
-                assertThat(client.read(STREAM, "card", card, options).aggregates().getLong("count_30d")).isEqualTo(EVENTS_PER_CARD);
+                assertThat(client.readState(STREAM, "card", card, options).state())
+                        .containsEntry("limit", getAmount(card));
+                assertThat(client.read(STREAM, "card", card, options)
+                                .aggregates()
+                                .getLong("count_30d"))
+                        .isEqualTo(EVENTS_PER_CARD);
             }
         }
-        assertThat(client.read(STREAM, "merchant", "merchant-0").aggregates().getLong("count_30d")).isEqualTo(CARD_COUNT * EVENTS_PER_CARD / 10);
+        assertThat(client.read(STREAM, "merchant", "merchant-0").aggregates().getLong("count_30d"))
+                .isEqualTo(CARD_COUNT * EVENTS_PER_CARD / 10);
     }
 
     /** The writes advance log time, and the checkpoints replace those that a node takes every minute. */
@@ -204,11 +218,19 @@ final class ErasedFilesTest {
         }
         long deadlineNanos = System.nanoTime() + PURGE_TIMEOUT.toNanos();
         while (!client.getStatus().nodes().stream()
-                .allMatch(node -> node.reachable() && !node.counters().containsKey(ShardStatus.UNPURGED_ERASURE_COUNT))) {
-            assertThat(System.nanoTime() < deadlineNanos).as("every node has purged the key").isTrue();
+                .allMatch(
+                        node -> node.reachable() && !node.counters().containsKey(ShardStatus.UNPURGED_ERASURE_COUNT))) {
+            assertThat(System.nanoTime() < deadlineNanos)
+                    .as("every node has purged the key")
+                    .isTrue();
             IntStream.range(0, 30)
-                    .mapToObj(number -> client.appendAsync(STREAM, Event.withId(UUID.randomUUID().toString())
-                            .with("card", "filler-" + number).with("merchant", "filler").with("email", "filler").with("amount", 1)))
+                    .mapToObj(number -> client.appendAsync(
+                            STREAM,
+                            Event.withId(UUID.randomUUID().toString())
+                                    .with("card", "filler-" + number)
+                                    .with("merchant", "filler")
+                                    .with("email", "filler")
+                                    .with("amount", 1)))
                     .toList()
                     .forEach(CompletableFuture::join);
             client.checkpoint();
@@ -217,7 +239,9 @@ final class ErasedFilesTest {
     }
 
     private static List<String> listCards() {
-        return IntStream.range(0, CARD_COUNT).mapToObj(index -> index == 0 ? ERASED_CARD : "card-" + index).toList();
+        return IntStream.range(0, CARD_COUNT)
+                .mapToObj(index -> index == 0 ? ERASED_CARD : "card-" + index)
+                .toList();
     }
 
     private static Event createEvent(String card, int number) {
@@ -245,11 +269,17 @@ final class ErasedFilesTest {
     }
 
     private static void assertErased(ThrowingCallable call) {
-        assertThatThrownBy(call).isInstanceOfSatisfying(VelocityException.class, refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.ERASED));
+        assertThatThrownBy(call)
+                .isInstanceOfSatisfying(
+                        VelocityException.class,
+                        refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.ERASED));
     }
 
     private static String takeBackup(VelocityClient client, Path target) throws IOException, InterruptedException {
-        return new BackupRun(client, target, new BackupRun.Options(null, 1L << 40, _ -> {})).takeBackup().backup().id();
+        return new BackupRun(client, target, new BackupRun.Options(null, 1L << 40, _ -> {}))
+                .takeBackup()
+                .backup()
+                .id();
     }
 
     private InProcessCluster createCluster(String name, UUID clusterId) throws IOException {
@@ -260,7 +290,10 @@ final class ErasedFilesTest {
 
     private InProcessCluster restoreCluster(NodeRestore restore, String name) throws IOException {
         InProcessCluster restored = createCluster(name, restore.createClusterId());
-        Files.copy(directory.resolve("source/secret"), directory.resolve(name, "secret"), StandardCopyOption.REPLACE_EXISTING);
+        Files.copy(
+                directory.resolve("source/secret"),
+                directory.resolve(name, "secret"),
+                StandardCopyOption.REPLACE_EXISTING);
         for (int nodeId : InProcessCluster.NODE_IDS) {
             restore.restoreNode(restored.loadConfig(nodeId), _ -> {});
         }

@@ -1,26 +1,26 @@
 package com.nivaro.velocity.server.backup;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import com.nivaro.velocity.protocol.codec.ByteReader;
-import com.nivaro.velocity.protocol.codec.ByteWriter;
-import com.nivaro.velocity.storage.file.ChunkFile;
-import java.nio.file.Files;
-import com.nivaro.velocity.storage.history.segment.row.GroupDecoder;
-import com.nivaro.velocity.storage.history.HistoryState;
-import java.io.IOException;
-import com.nivaro.velocity.storage.history.segment.InlineGroups;
-import java.util.List;
-import com.nivaro.velocity.protocol.codec.LittleEndian;
 import com.nivaro.velocity.processor.packing.PackedChunks;
 import com.nivaro.velocity.protocol.PackedText;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.LittleEndian;
+import com.nivaro.velocity.storage.file.ChunkFile;
+import com.nivaro.velocity.storage.history.HistoryState;
+import com.nivaro.velocity.storage.history.segment.InlineGroups;
+import com.nivaro.velocity.storage.history.segment.Segment;
 import com.nivaro.velocity.storage.history.segment.dictionary.TextSource;
+import com.nivaro.velocity.storage.history.segment.row.GroupDecoder;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import com.nivaro.velocity.storage.history.segment.Segment;
+import java.util.stream.Stream;
 
 /**
  * Searches files for values, in the bytes as they are and in every record of the segments. It decodes each segment file from its
@@ -100,7 +100,10 @@ final class FileSearch {
             int length = LittleEndian.getInt(file, offset + Integer.BYTES);
             var block = new ByteWriter();
             do {
-                block.writeBytes(file, offset + PAGE_HEADER_BYTES, Math.min(PAGE_BYTES - PAGE_HEADER_BYTES, length - block.getSize()));
+                block.writeBytes(
+                        file,
+                        offset + PAGE_HEADER_BYTES,
+                        Math.min(PAGE_BYTES - PAGE_HEADER_BYTES, length - block.getSize()));
                 offset += PAGE_BYTES;
             } while (block.getSize() < length);
             blocks.add(block.toByteArray());
@@ -116,7 +119,8 @@ final class FileSearch {
                 content.readVarInt();
                 length = content.readVarInt();
             }
-            for (GroupDecoder group : GroupDecoder.openGroups(new ByteReader(padded, content.skipBytes(length), length), EMPTY_TEXTS)) {
+            for (GroupDecoder group :
+                    GroupDecoder.openGroups(new ByteReader(padded, content.skipBytes(length), length), EMPTY_TEXTS)) {
                 for (int row = 0; row < group.getRowCount(); row++) {
                     group.writeKey(row, false, output);
                     group.writeValue(row, false, output);

@@ -2,20 +2,19 @@ package com.nivaro.velocity.simulator.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.processor.format.RecordPurge;
-import java.util.Set;
-import com.nivaro.velocity.processor.format.StoredHistory;
-import com.nivaro.velocity.protocol.Tombstone;
-import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.KeyStateRecord;
 import com.nivaro.velocity.processor.format.OutboxRecord;
 import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.format.RecordKeys;
+import com.nivaro.velocity.processor.format.RecordPurge;
 import com.nivaro.velocity.processor.format.RecordScan;
+import com.nivaro.velocity.processor.format.StoredHistory;
+import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.record.RecordGeneration;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.storage.checkpoint.PartitionStore;
@@ -27,6 +26,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -52,18 +52,18 @@ final class CheckpointLog {
 
     private long offset;
 
-private final boolean erasesKeys;
-private Tombstones tombstones = Tombstones.EMPTY;
+    private final boolean erasesKeys;
+    private Tombstones tombstones = Tombstones.EMPTY;
 
-/** The cards that have been erased in both streams. */
-private final Map<String, Long> erasureOffsetsByCard = new LinkedHashMap<>();
+    /** The cards that have been erased in both streams. */
+    private final Map<String, Long> erasureOffsetsByCard = new LinkedHashMap<>();
 
     CheckpointLog(SplittableRandom random) {
-this(random, false);
-}
+        this(random, false);
+    }
 
-CheckpointLog(SplittableRandom random, boolean erasesKeys) {
-this.erasesKeys = erasesKeys;
+    CheckpointLog(SplittableRandom random, boolean erasesKeys) {
+        this.erasesKeys = erasesKeys;
         this.random = random;
         retentionHours = random.nextInt(2, 40);
         cardCount = 1 << random.nextInt(2, 12);
@@ -81,7 +81,8 @@ this.erasesKeys = erasesKeys;
         }
         Cut cut = cuts.get(index - 1);
         var retention = new RecordExpiry.Stream(retentionHours * HOUR, (index - retentionHours) * HOUR);
-        var expiry = new RecordExpiry(index * HOUR, 0, index - WINDOW_COUNT, List.of(retention), Set.of(), true, cut.purge);
+        var expiry =
+                new RecordExpiry(index * HOUR, 0, index - WINDOW_COUNT, List.of(retention), Set.of(), true, cut.purge);
         try (var records = new RecordGeneration(index)) {
             cut.puts.forEach(put -> records.put(put.key, 0, put.key.length, put.value, 0, put.value.length));
             store.writeCheckpoint(
@@ -103,9 +104,9 @@ this.erasesKeys = erasesKeys;
         }
         checkScan(store, index, 0);
         checkScan(store, index, 1);
-if (erasesKeys) {
-checkListing(store, index, createCard());
-}
+        if (erasesKeys) {
+            checkListing(store, index, createCard());
+        }
         List<byte[]> chunks = new ArrayList<>();
         store.replayWindowChunks(chunks::add);
         assertThat(chunks)
@@ -117,15 +118,17 @@ checkListing(store, index, createCard());
     private void checkRecord(PartitionStore store, int index, List<Put> versions) throws IOException {
         List<byte[]> keys = List.of(versions.getFirst().key);
         List<Put> stored = versions.stream().filter(put -> put.index <= index).toList();
-        boolean isRetained = !stored.isEmpty() && index < stored.getLast().expiryIndex && !isErased(keys.getFirst(), index);
+        boolean isRetained =
+                !stored.isEmpty() && index < stored.getLast().expiryIndex && !isErased(keys.getFirst(), index);
         if (isRetained && !store.queryFilter(keys)[0]) {
             throw new AssertionError("the filter denies key=" + HexFormat.of().formatHex(keys.getFirst()));
         }
         byte[] value = store.readRecords(keys).getFirst();
         if (value != null && isCovered(keys.getFirst(), store.getPurge().getPurgedOffset())) {
-throw new AssertionError("a purge has left key=" + HexFormat.of().formatHex(keys.getFirst()));
-}
-if (isRetained ? !Arrays.equals(value, stored.getLast().value)
+            throw new AssertionError("a purge has left key=" + HexFormat.of().formatHex(keys.getFirst()));
+        }
+        if (isRetained
+                ? !Arrays.equals(value, stored.getLast().value)
                 : value != null && stored.stream().noneMatch(put -> Arrays.equals(value, put.value))) {
             throw new AssertionError("at index=%s, key=%s has value=%s; it was put at %s"
                     .formatted(
@@ -172,62 +175,80 @@ if (isRetained ? !Arrays.equals(value, stored.getLast().value)
     }
 
     /** Lists the events of stream 1 in pages of few reads. */
-private void checkListing(PartitionStore store, int index, String card) throws IOException {
-byte[] primaryKey = packTexts(card);
-List<ByteBuffer> actual = new ArrayList<>();
-store.queryHistory(history -> {
-for (long endOffset = Long.MAX_VALUE; endOffset > 0; ) {
-endOffset = history.scanKeyEvents(new StoredHistory.KeyRange(1, primaryKey, endOffset, Long.MIN_VALUE, 3), (key, _) -> actual.add(ByteBuffer.wrap(key)));
-}
-});
-if (!erasureOffsetsByCard.containsKey(card)) {
-assertThat(actual.reversed()).as("listing of card=%s at index=%s", card, index)
-.isEqualTo(eventsByStream.get(1).stream()
-.filter(put -> put.index <= index && Arrays.equals(put.key, put.key.length - primaryKey.length, put.key.length, primaryKey, 0, primaryKey.length))
-.map(put -> ByteBuffer.wrap(put.key)).toList());
-}
-}
+    private void checkListing(PartitionStore store, int index, String card) throws IOException {
+        byte[] primaryKey = packTexts(card);
+        List<ByteBuffer> actual = new ArrayList<>();
+        store.queryHistory(history -> {
+            for (long endOffset = Long.MAX_VALUE; endOffset > 0; ) {
+                endOffset = history.scanKeyEvents(
+                        new StoredHistory.KeyRange(1, primaryKey, endOffset, Long.MIN_VALUE, 3),
+                        (key, _) -> actual.add(ByteBuffer.wrap(key)));
+            }
+        });
+        if (!erasureOffsetsByCard.containsKey(card)) {
+            assertThat(actual.reversed())
+                    .as("listing of card=%s at index=%s", card, index)
+                    .isEqualTo(eventsByStream.get(1).stream()
+                            .filter(put -> put.index <= index
+                                    && Arrays.equals(
+                                            put.key,
+                                            put.key.length - primaryKey.length,
+                                            put.key.length,
+                                            primaryKey,
+                                            0,
+                                            primaryKey.length))
+                            .map(put -> ByteBuffer.wrap(put.key))
+                            .toList());
+        }
+    }
 
-/** Returns the offset of the last erasure up to the checkpoint with {@code index}. */
-long getErasureOffset(int index) {
-return index == 0 ? 0 : cuts.get(index - 1).purge.settledOffset();
-}
+    /** Returns the offset of the last erasure up to the checkpoint with {@code index}. */
+    long getErasureOffset(int index) {
+        return index == 0 ? 0 : cuts.get(index - 1).purge.settledOffset();
+    }
 
-/** Returns the cards that were erased up to {@code lastOffset}. */
-List<String> listErasedCards(long lastOffset) {
-return erasureOffsetsByCard.entrySet().stream().filter(entry -> entry.getValue() <= lastOffset).map(Map.Entry::getKey).toList();
-}
+    /** Returns the cards that were erased up to {@code lastOffset}. */
+    List<String> listErasedCards(long lastOffset) {
+        return erasureOffsetsByCard.entrySet().stream()
+                .filter(entry -> entry.getValue() <= lastOffset)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
 
-private boolean isErased(byte[] key, int index) {
-return index > 0 && cuts.get(index - 1).purge.tombstones().coversRecord(key, key);
-}
+    private boolean isErased(byte[] key, int index) {
+        return index > 0 && cuts.get(index - 1).purge.tombstones().coversRecord(key, key);
+    }
 
-private boolean isCovered(byte[] key, long lastOffset) {
-return tombstones.coversRecord(key, key) && new RecordPurge(tombstones, 0, 0).selectTombstones(lastOffset).coversRecord(key, key);
-}
+    private boolean isCovered(byte[] key, long lastOffset) {
+        return tombstones.coversRecord(key, key)
+                && new RecordPurge(tombstones, 0, 0)
+                        .selectTombstones(lastOffset)
+                        .coversRecord(key, key);
+    }
 
-private void eraseCard(String card, int index) {
-byte[] key = packTexts(card);
-if (!erasureOffsetsByCard.containsKey(card)) {
-for (int streamId = 0; streamId < eventsByStream.size(); streamId++) {
-tombstones = tombstones.withEntry(new Tombstones.Entry(Tombstone.create(streamId, key, 0, key.length), ++offset, index * HOUR));
-}
-erasureOffsetsByCard.put(card, offset);
-}
-}
+    private void eraseCard(String card, int index) {
+        byte[] key = packTexts(card);
+        if (!erasureOffsetsByCard.containsKey(card)) {
+            for (int streamId = 0; streamId < eventsByStream.size(); streamId++) {
+                tombstones = tombstones.withEntry(
+                        new Tombstones.Entry(Tombstone.create(streamId, key, 0, key.length), ++offset, index * HOUR));
+            }
+            erasureOffsetsByCard.put(card, offset);
+        }
+    }
 
-private String createCard() {
-return "card-" + new UUID(0, random.nextInt(cardCount) * 0x9E3779B97F4A7C15L);
-}
+    private String createCard() {
+        return "card-" + new UUID(0, random.nextInt(cardCount) * 0x9E3779B97F4A7C15L);
+    }
 
-private Cut createCut(int index) {
+    private Cut createCut(int index) {
         List<Put> puts = new ArrayList<>();
         for (int count = random.nextInt(random.nextInt(8) == 0 ? 600 : 40); count > 0; count--) {
             Put put = createPut(index);
-if (tombstones.coversRecord(put.key, put.value)) {
-eventsByStream.forEach(events -> events.remove(put));
-continue;
-}
+            if (tombstones.coversRecord(put.key, put.value)) {
+                eventsByStream.forEach(events -> events.remove(put));
+                continue;
+            }
             puts.add(put);
             versionsByKey
                     .computeIfAbsent(ByteBuffer.wrap(put.key), _ -> new ArrayList<>())
@@ -235,10 +256,11 @@ continue;
         }
         List<byte[]> chunks = random.nextInt(4) == 0 ? List.of() : List.of(createBytes(3000), createBytes(3000));
         for (int count = erasesKeys && random.nextInt(3) == 0 ? 1 + cardCount / 64 : 0; count > 0; count--) {
-eraseCard(createCard(), index);
-}
-long lastOffset = tombstones.isEmpty() ? 0 : tombstones.listEntries().getLast().offset();
-return new Cut(puts, chunks, createBytes(2000), new RecordPurge(tombstones, lastOffset, offset));
+            eraseCard(createCard(), index);
+        }
+        long lastOffset =
+                tombstones.isEmpty() ? 0 : tombstones.listEntries().getLast().offset();
+        return new Cut(puts, chunks, createBytes(2000), new RecordPurge(tombstones, lastOffset, offset));
     }
 
     private Put createPut(int index) {

@@ -2,11 +2,6 @@ package com.nivaro.velocity.simulator.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import com.nivaro.velocity.storage.file.Directories;
-import java.nio.file.Files;
-import java.nio.charset.StandardCharsets;
 import com.nivaro.velocity.simulator.filesystem.FileFault;
 import com.nivaro.velocity.simulator.filesystem.SimulatedFileSystem;
 import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
@@ -15,9 +10,14 @@ import com.nivaro.velocity.storage.checkpoint.FileVerifier;
 import com.nivaro.velocity.storage.checkpoint.PartitionStore;
 import com.nivaro.velocity.storage.checkpoint.ReceiveOptions;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
+import com.nivaro.velocity.storage.file.Directories;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -28,8 +28,8 @@ import java.util.function.Predicate;
 final class StoreCrashRun implements AutoCloseable {
     private static final int STEP_COUNT = 150;
 
-/** A running purge and the next one each wait for window segments, and then for spilled deltas. */
-private static final int PURGE_CHECKPOINT_COUNT = 16;
+    /** A running purge and the next one each wait for window segments, and then for spilled deltas. */
+    private static final int PURGE_CHECKPOINT_COUNT = 16;
 
     private static final ReceiveOptions ONE_LOG = new ReceiveOptions(0, (_, _) -> true, true);
 
@@ -41,13 +41,13 @@ private static final int PURGE_CHECKPOINT_COUNT = 16;
     private final CheckpointLog log;
     private final CheckpointOptions options;
     private final boolean damagesFiles;
-private final boolean erasesKeys;
+    private final boolean erasesKeys;
     private final List<Replica> replicas;
     private final Map<String, Long> eventCounts = new TreeMap<>();
     private final List<String> trace = new ArrayList<>();
 
     private StoreCrashRun(long seed, Predicate<Path> isSyncIgnored, boolean erasesKeys) {
-this.erasesKeys = erasesKeys;
+        this.erasesKeys = erasesKeys;
         random = new SplittableRandom(seed);
         log = new CheckpointLog(random.split(), erasesKeys);
         options = SimulatedStore.createOptions(1, random).withPurgeInterval(0);
@@ -59,11 +59,11 @@ this.erasesKeys = erasesKeys;
 
     /** Returns how often each event has occurred, or throws an {@link AssertionError}. */
     static Map<String, Long> runSeed(long seed, Predicate<Path> isSyncIgnored) {
-return runSeed(seed, isSyncIgnored, false);
-}
+        return runSeed(seed, isSyncIgnored, false);
+    }
 
-static Map<String, Long> runSeed(long seed, Predicate<Path> isSyncIgnored, boolean erasesKeys) {
-try (var run = new StoreCrashRun(seed, isSyncIgnored, erasesKeys)) {
+    static Map<String, Long> runSeed(long seed, Predicate<Path> isSyncIgnored, boolean erasesKeys) {
+        try (var run = new StoreCrashRun(seed, isSyncIgnored, erasesKeys)) {
             try {
                 run.runSteps();
             } catch (AssertionError | RuntimeException failure) {
@@ -88,10 +88,11 @@ try (var run = new StoreCrashRun(seed, isSyncIgnored, erasesKeys)) {
         }
         for (Replica replica : replicas) {
             replica.restart(true);
-            replica.checkContent(1); replica.runAction("scrub", () -> replica.getStore().getVerifier().verifyChecksums());
-if (erasesKeys && !replica.isDamaged) {
-replica.runAction("purge", replica::completePurge);
-}
+            replica.checkContent(1);
+            replica.runAction("scrub", () -> replica.getStore().getVerifier().verifyChecksums());
+            if (erasesKeys && !replica.isDamaged) {
+                replica.runAction("purge", replica::completePurge);
+            }
         }
     }
 
@@ -121,10 +122,12 @@ replica.runAction("purge", replica::completePurge);
                 for (int count = random.nextInt(1, erasesKeys ? 60 : 8);
                         count > 0 && replica.getStore().tryRunMaintenance();
                         count--) {
-                    countEvent("maintenance_steps"); }
-if (replica.getStore().getPurge().needsCleanup() && replica.getStore().getPurge().tryCompleteCleanup(() -> () -> true)) {
-countEvent("purges");
-}
+                    countEvent("maintenance_steps");
+                }
+                if (replica.getStore().getPurge().needsCleanup()
+                        && replica.getStore().getPurge().tryCompleteCleanup(() -> () -> true)) {
+                    countEvent("purges");
+                }
             });
         } else {
             replica.writeCheckpoint();
@@ -212,32 +215,36 @@ countEvent("purges");
         }
 
         /** Without faults, the erasures so far are purged within a few checkpoints, and no file names their cards. */
-void completePurge() throws IOException {
-for (int count = 0; count < PURGE_CHECKPOINT_COUNT; count++) {
-log.writeCheckpoint(getStore(), CheckpointLog.getIndex(getStore()) + 1);
-while (getStore().tryRunMaintenance()) {}
-}
-// They would be deleted after some minutes.
-Directories.deleteRecursively(fileSystem.getPath("/state/partition-0/incoming"));
-Directories.deleteRecursively(fileSystem.getPath("/state/partition-0/catch-up"));
-for (int count = 0; count < 2; count++) {
-getStore().getPurge().tryCompleteCleanup(() -> () -> true);
-}
-long purgedOffset = getStore().getPurge().getPurgedOffset();
-assertThat(purgedOffset).isGreaterThanOrEqualTo(log.getErasureOffset(CheckpointLog.getIndex(getStore()) - PURGE_CHECKPOINT_COUNT));
-log.checkStore(getStore(), 1);
-List<String> cards = log.listErasedCards(purgedOffset);
-Deque<Path> paths = new ArrayDeque<>(List.of(fileSystem.getPath("/state")));
-for (Path path = paths.poll(); path != null; path = paths.poll()) {
-if (Files.isDirectory(path)) {
-paths.addAll(Directories.listChildren(path));
-} else {
-assertThat(cards).as("cards in %s", path).noneMatch(new String(Files.readAllBytes(path), StandardCharsets.ISO_8859_1)::contains);
-}
-}
-}
+        void completePurge() throws IOException {
+            for (int count = 0; count < PURGE_CHECKPOINT_COUNT; count++) {
+                log.writeCheckpoint(getStore(), CheckpointLog.getIndex(getStore()) + 1);
+                while (getStore().tryRunMaintenance()) {}
+            }
+            // They would be deleted after some minutes.
+            Directories.deleteRecursively(fileSystem.getPath("/state/partition-0/incoming"));
+            Directories.deleteRecursively(fileSystem.getPath("/state/partition-0/catch-up"));
+            for (int count = 0; count < 2; count++) {
+                getStore().getPurge().tryCompleteCleanup(() -> () -> true);
+            }
+            long purgedOffset = getStore().getPurge().getPurgedOffset();
+            assertThat(purgedOffset)
+                    .isGreaterThanOrEqualTo(
+                            log.getErasureOffset(CheckpointLog.getIndex(getStore()) - PURGE_CHECKPOINT_COUNT));
+            log.checkStore(getStore(), 1);
+            List<String> cards = log.listErasedCards(purgedOffset);
+            Deque<Path> paths = new ArrayDeque<>(List.of(fileSystem.getPath("/state")));
+            for (Path path = paths.poll(); path != null; path = paths.poll()) {
+                if (Files.isDirectory(path)) {
+                    paths.addAll(Directories.listChildren(path));
+                } else {
+                    assertThat(cards)
+                            .as("cards in %s", path)
+                            .noneMatch(new String(Files.readAllBytes(path), StandardCharsets.ISO_8859_1)::contains);
+                }
+            }
+        }
 
-void runWithFault(String description, FileAction action) {
+        void runWithFault(String description, FileAction action) {
             scheduleFault(0.5);
             runAction(description, action);
             recoverFromFault();

@@ -1,13 +1,13 @@
 package com.nivaro.velocity.storage.backup;
 
-import com.nivaro.velocity.storage.checkpoint.Manifest;
-import com.nivaro.velocity.storage.checkpoint.StoredCheckpoint;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.storage.checkpoint.FileVerifier;
+import com.nivaro.velocity.storage.checkpoint.Manifest;
 import com.nivaro.velocity.storage.checkpoint.PartitionStore;
+import com.nivaro.velocity.storage.checkpoint.StoredCheckpoint;
 import com.nivaro.velocity.storage.checkpoint.V010Migration;
 import com.nivaro.velocity.storage.file.ChunkFile;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
@@ -240,25 +240,28 @@ public final class BackupTarget {
 
     /** Passes the chunks of the log entries that follow the checkpoint of {@code partition} to {@code consumer}. */
     public void readEntries(BackupCatalog catalog, int partition, Consumer<byte[]> consumer) throws IOException {
-readChunks(catalog, partition, BackupFile.ENTRIES_NAME, consumer);
-}
+        readChunks(catalog, partition, BackupFile.ENTRIES_NAME, consumer);
+    }
 
-/** Reads only the manifest of {@code partition}. Returns null if it is of release 0.1.0. */
-public @Nullable StoredCheckpoint readCheckpoint(BackupCatalog catalog, int partition) throws IOException {
-var content = new ByteWriter();
-readChunks(catalog, partition, Manifest.FILE_NAME, content::writeBytes);
-return Manifest.decodeCheckpoint(content.toByteArray(), "the manifest of backup id=" + catalog.getId(), partition);
-}
+    /** Reads only the manifest of {@code partition}. Returns null if it is of release 0.1.0. */
+    public @Nullable StoredCheckpoint readCheckpoint(BackupCatalog catalog, int partition) throws IOException {
+        var content = new ByteWriter();
+        readChunks(catalog, partition, Manifest.FILE_NAME, content::writeBytes);
+        return Manifest.decodeCheckpoint(
+                content.toByteArray(), "the manifest of backup id=" + catalog.getId(), partition);
+    }
 
-private void readChunks(BackupCatalog catalog, int partition, String name, Consumer<byte[]> consumer) throws IOException {
-BackupFile file = catalog.filesByPartition().get(partition).stream()
-.filter(candidate -> candidate.name().equals(name))
-.findFirst()
-.orElseThrow(() -> new DamagedStoreException("backup id=%s lists no %s for partition=%s".formatted(catalog.getId(), name, partition)));
-try (InputStream input = new BufferedInputStream(openFile(partition, file))) {
-ChunkFile.readChunks(input, file.byteCount(), formatLocation(partition, file), consumer);
-}
-}
+    private void readChunks(BackupCatalog catalog, int partition, String name, Consumer<byte[]> consumer)
+            throws IOException {
+        BackupFile file = catalog.filesByPartition().get(partition).stream()
+                .filter(candidate -> candidate.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new DamagedStoreException(
+                        "backup id=%s lists no %s for partition=%s".formatted(catalog.getId(), name, partition)));
+        try (InputStream input = new BufferedInputStream(openFile(partition, file))) {
+            ChunkFile.readChunks(input, file.byteCount(), formatLocation(partition, file), consumer);
+        }
+    }
 
     @Override
     public String toString() {

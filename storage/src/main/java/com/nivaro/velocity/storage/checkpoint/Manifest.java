@@ -150,19 +150,22 @@ public record Manifest(
     /** An unknown version or another partition's manifest is an error but not damage, so nothing is reset. */
     static Manifest readFrom(Path directory, int expectedPartition) throws IOException {
         return decode(readContent(directory), directory.resolve(FILE_NAME).toString(), expectedPartition);
-}
+    }
 
-/** Returns the checkpoint in the {@code content} of the manifest at {@code location}, or null if it is of release 0.1.0. */
-public static @Nullable StoredCheckpoint decodeCheckpoint(byte[] content, String location, int partition) throws IOException {
-return isV010Format(new ByteReader(content)) ? null : decode(new ByteReader(content), location, partition).checkpoint;
-}
+    /** Returns the checkpoint in the {@code content} of the manifest at {@code location}, or null if it is of release 0.1.0. */
+    public static @Nullable StoredCheckpoint decodeCheckpoint(byte[] content, String location, int partition)
+            throws IOException {
+        return isV010Format(new ByteReader(content))
+                ? null
+                : decode(new ByteReader(content), location, partition).checkpoint;
+    }
 
-private static boolean isV010Format(ByteReader in) {
-return in.getRemaining() >= Integer.BYTES && in.readInt() == V010_FORMAT_VERSION;
-}
+    private static boolean isV010Format(ByteReader in) {
+        return in.getRemaining() >= Integer.BYTES && in.readInt() == V010_FORMAT_VERSION;
+    }
 
-private static Manifest decode(ByteReader in, String path, int expectedPartition) throws IOException {
-try {
+    private static Manifest decode(ByteReader in, String path, int expectedPartition) throws IOException {
+        try {
             int version = in.readInt();
             if (version != FORMAT_VERSION) {
                 throw new IOException("%s has format version %s; this release reads 1 to %s"

@@ -9,9 +9,6 @@ import static com.nivaro.velocity.storage.wal.WalFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
-import java.util.HexFormat;
 import com.nivaro.velocity.raft.log.LogEntry;
 import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.log.RecoveredLog;
@@ -20,11 +17,14 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.stream.LongStream;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,32 +81,36 @@ final class WriteAheadLogTest {
     }
 
     @Test
-void purgesReleasedEntriesFromEveryFileWithoutFurtherWritesAndKeepsTheOthers() throws IOException {
-wal.appendEntries(0, 1, 100, 1);
-wal.checkpoint(0, 70, 1, 71);
-wal.appendEntries(1, 1, 2, 1);
-long syncCount = wal.log.getWriter().getSyncCount();
-BooleanSupplier isPurged = wal.log.beginPurge();
-WalFixture.waitUntil(() -> wal.log.getWriter().getSyncCount() > syncCount);
-assertThat(isPurged.getAsBoolean()).isFalse();
-assertEntries(wal.readEntries(0, 100, 1), 100, 100);
+    void purgesReleasedEntriesFromEveryFileWithoutFurtherWritesAndKeepsTheOthers() throws IOException {
+        wal.appendEntries(0, 1, 100, 1);
+        wal.checkpoint(0, 70, 1, 71);
+        wal.appendEntries(1, 1, 2, 1);
+        long syncCount = wal.log.getWriter().getSyncCount();
+        BooleanSupplier isPurged = wal.log.beginPurge();
+        WalFixture.waitUntil(() -> wal.log.getWriter().getSyncCount() > syncCount);
+        assertThat(isPurged.getAsBoolean()).isFalse();
+        assertEntries(wal.readEntries(0, 100, 1), 100, 100);
 
-wal.checkpoint(0, 100, 1, 101);
-wal.checkpoint(1, 2, 1, 3);
-WalFixture.waitUntil(isPurged);
-wal.appendEntries(0, 101, 102, 1);
+        wal.checkpoint(0, 100, 1, 101);
+        wal.checkpoint(1, 2, 1, 3);
+        WalFixture.waitUntil(isPurged);
+        wal.appendEntries(0, 101, 102, 1);
 
-String content = wal.copyFiles().values().stream().map(HexFormat.of()::formatHex).collect(Collectors.joining());
-assertThat(LongStream.rangeClosed(1, 102).filter(index -> {
-byte[] payload = createEntry(index, 1).payload();
-return payload.length > Long.BYTES && content.contains(HexFormat.of().formatHex(payload));
-})).containsExactly(101L, 102L);
-wal.restart();
-assertConditions(Condition.VERIFIED, Condition.VERIFIED);
-assertEntries(wal.recovered.get(0).entries(), 101, 102);
-}
+        String content =
+                wal.copyFiles().values().stream().map(HexFormat.of()::formatHex).collect(Collectors.joining());
+        assertThat(LongStream.rangeClosed(1, 102).filter(index -> {
+                    byte[] payload = createEntry(index, 1).payload();
+                    return payload.length > Long.BYTES
+                            && content.contains(HexFormat.of().formatHex(payload));
+                }))
+                .containsExactly(101L, 102L);
+        wal.restart();
+        assertConditions(Condition.VERIFIED, Condition.VERIFIED);
+        assertEntries(wal.recovered.get(0).entries(), 101, 102);
+    }
 
-@Test void storesEntryLargerThanSegment() throws IOException {
+    @Test
+    void storesEntryLargerThanSegment() throws IOException {
         byte[] payload = new byte[3 << 20];
         new Random(1).nextBytes(payload);
         wal.logs.get(0).appendEntry(new LogEntry(1, 1, payload));
