@@ -34,6 +34,18 @@ a new event needs a time after the erasure. That was not tried.
 | The key as a value of `count_distinct`, `first` or `last` on a secondary key | It stays until its window passes. Removing it changes results, so all replicas would have to scan every key of the partition at one position |
 | A record of the erasure in the feed | None. A consumer that has not read an outcome gets `outcomes_expired`, and so loses nothing silently |
 
+## Removing the data from files
+
+| Question | Options | Choice |
+|---|---|---|
+| Who starts a purge | A logged `PURGE`, or each replica | Each replica. Their files differ anyway, no answer depends on a purge, and a replica that was down or has copied a checkpoint needs its own progress in any case |
+| Segments of events | Expiry's rewrite with inline texts; a copy of the whole store into new files; a rewrite that keeps the dictionary | The last. Inline texts would end the links of every key that shares the dictionary, and each listing would then scan. A copy needs the space of a partition, and a catch-up with the checkpoints beside it |
+| The form of that rewrite | The original pages, or expiry's packed items | Packed items. A group without some rows can be larger, as when its offsets are no longer a sequence, so a page may not hold it |
+| Dictionaries | Clear the key's entry, or every unused one | Every unused one. A repeated value, such as the holder's address, has an entry too |
+| Window files | Filter them, or wait until they expire | Wait. They have five forms of chunks, and the running totals need the key's inputs until those leave the window. This takes up to 25 hours, and is most of the stated time |
+| The log | Zero the free files, or delete all files once | Delete. A recycled segment in use also has old entries after its end |
+| Earlier backups | A list of tombstones in the target, or those of its newest backup and log | The latter, which needs no format and no writer. A target knows only the erasures up to its last backup in either case |
+
 ## Wrong guesses
 
 - The outbox numbers its deltas only at the end of an entry. The first version so missed those of a charge in the same entry as the erasure.
