@@ -22,9 +22,9 @@ public record CallResults(int flags) {
     public CallResults withError(ErrorCode code) {
         return withFlags(
                 switch (code) {
-                    case OUTCOME_UNKNOWN -> UNKNOWN;
+                    case OUTCOME_UNKNOWN, ERASED -> UNKNOWN;
                     case IDENTITY_CONFLICT, EVENT_REJECTED -> REFUSED | CONFLICT;
-                    case OVERLOADED, NO_QUORUM, ERASED -> REFUSED | POSSIBLY_BOUND;
+                    case OVERLOADED, NO_QUORUM -> REFUSED | POSSIBLY_BOUND;
                     default -> REFUSED;
                 });
     }

@@ -4,7 +4,7 @@ import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** Why a request failed. Only {@link #OUTCOME_UNKNOWN} leaves open whether a write took effect. */
+/** Why a request failed. Only {@link #OUTCOME_UNKNOWN} and {@link #ERASED} leave open whether a write took effect. */
 public enum ErrorCode {
     INVALID_INPUT(1, 400, false),
     INVALID_TOKEN(2, 400, false),

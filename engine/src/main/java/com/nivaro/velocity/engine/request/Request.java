@@ -66,9 +66,11 @@ public record Request(
         answer(writer -> {});
     }
 
-    /** Only a conflict also rules out an earlier attempt. */
+    /** Only a conflict also rules out an earlier attempt, and {@code ERASED} promises nothing about one. */
     private ErrorCode adjustCode(ErrorCode code) {
-        return session.hasUnknownAttempt() && code != ErrorCode.IDENTITY_CONFLICT ? ErrorCode.OUTCOME_UNKNOWN : code;
+        return session.hasUnknownAttempt() && code != ErrorCode.IDENTITY_CONFLICT && code != ErrorCode.ERASED
+                ? ErrorCode.OUTCOME_UNKNOWN
+                : code;
     }
 
     private ByteWriter beginRefusal(ErrorCode code) {

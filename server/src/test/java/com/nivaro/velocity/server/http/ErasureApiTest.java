@@ -201,7 +201,7 @@ class ErasureApiTest {
     }
 
     private static String readHistory(VelocityClient client) {
-        var request = new HistoryRequestBody(0, 0, Long.MAX_VALUE, 0, Long.MAX_VALUE, 1 << 20, new byte[0]);
+        var request = new HistoryRequestBody(0, 0, 1L << 60, 0, Long.MAX_VALUE, 1 << 20, new byte[0]);
         return IntStream.range(0, client.getLayout().getPartitionCount())
                 .mapToObj(partition -> new HistoryReader(client)
                         .readPage(partition, request, ReadOptions.DEFAULTS)

@@ -229,7 +229,8 @@ public final class Request<T> extends ClientFuture<T> {
 
     /** Returns the error to report when {@code cause} ends this request. */
     VelocityException getFinalError(VelocityException cause) {
-        if (isOutcomeUnknown() && !cause.getCode().excludesEveryAttempt()) {
+        // No retry can settle a write of an erased key, so that code itself leaves earlier attempts open.
+        if (isOutcomeUnknown() && !cause.getCode().excludesEveryAttempt() && cause.getCode() != ErrorCode.ERASED) {
             return new VelocityException(
                     ErrorCode.OUTCOME_UNKNOWN,
                     (type.isForwardable()
