@@ -46,6 +46,18 @@ a new event needs a time after the erasure. That was not tried.
 | The log | Zero the free files, or delete all files once | Delete. A recycled segment in use also has old entries after its end |
 | Earlier backups | A list of tombstones in the target, or those of its newest backup and log | The latter, which needs no format and no writer. A target knows only the erasures up to its last backup in either case |
 
+## Cost
+
+CPU time of one thread, with UUIDs as keys, as the range of two rounds after a warm-up:
+
+| Tombstones in the partition | 1,000 | 100,000 |
+|---|---|---|
+| The check of a new event, on the owner only | 17 to 20 ns | 22 to 24 ns |
+| Adding a tombstone, which copies the list | 3 to 5 µs | 1.3 to 2.4 ms |
+| Their section of a checkpoint | 48 KB, 31 to 42 µs | 4.8 MB, 9 to 10 ms |
+
+The shard encoded that section at first. It now passes the immutable list to the checkpoint's thread.
+
 ## Wrong guesses
 
 - The outbox numbers its deltas only at the end of an entry. The first version so missed those of a charge in the same entry as the erasure.

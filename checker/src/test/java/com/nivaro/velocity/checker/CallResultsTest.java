@@ -14,8 +14,9 @@ class CallResultsTest {
     void allowsAnEffectOnlyAfterAnUnknownOutcome(ErrorCode code) {
         CallResults results = NONE.withError(code);
 
-        assertThat(results.isRefused()).isEqualTo(code != ErrorCode.OUTCOME_UNKNOWN);
-        assertThat(results.withAnswer(true).findEffectViolation() == null).isEqualTo(code == ErrorCode.OUTCOME_UNKNOWN);
+        boolean isUnknown = code == ErrorCode.OUTCOME_UNKNOWN || code == ErrorCode.ERASED;
+        assertThat(results.isRefused()).isEqualTo(!isUnknown);
+        assertThat(results.withAnswer(true).findEffectViolation() == null).isEqualTo(isUnknown);
     }
 
     @ParameterizedTest

@@ -10,7 +10,10 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.codec.TaggedSections;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * The format of the state that is neither a record nor a window input: a {@code u8} format version, the identity of the
@@ -41,7 +44,9 @@ public record CheckpointMetadata(int partition, int partitionCount, List<Checkpo
                 || components.lineage().hasStepDownAt(offset)
                 || !inexactTotals.isEmpty();
         ByteWriter metadata = new ByteWriter(1024);
-        writeSections(components, metadata);
+        Map<Integer, Consumer<ByteWriter>> sectionEncoders = knownSections.stream()
+                .collect(Collectors.toMap(
+                        CheckpointSection::tag, section -> section.capturer().apply(components)));
         metadata.writeByte(hasDataLoss ? DATA_LOSS_VERSION : VERSION);
         metadata.writeVarLong(partition).writeVarLong(partitionCount);
         Schema schema = components.getSchema();
@@ -76,17 +81,18 @@ public record CheckpointMetadata(int partition, int partitionCount, List<Checkpo
         }
         components.progress().getFences().writeCheckpoint(lastSection);
         return () -> {
-            ByteWriter encoded = new ByteWriter(1024).writeBytes(metadata.getArray(), 0, metadata.getSize());
+            ByteWriter encoded = new ByteWriter(1024);
+            writeSections(sectionEncoders, encoded);
+            encoded.writeBytes(metadata.getArray(), 0, metadata.getSize());
             outboxParts.forEach(encoded::writeBytes);
             return encoded.writeBytes(lastSection.toByteArray()).toByteArray();
         };
     }
 
-    private void writeSections(PartitionComponents components, ByteWriter metadata) {
+    private static void writeSections(Map<Integer, Consumer<ByteWriter>> encodersByTag, ByteWriter metadata) {
         TaggedSections sections = TaggedSections.EMPTY;
-        for (CheckpointSection section : knownSections) {
-            sections = sections.withSection(
-                    section.tag(), writer -> section.encoder().accept(components, writer));
+        for (Map.Entry<Integer, Consumer<ByteWriter>> encoder : encodersByTag.entrySet()) {
+            sections = sections.withSection(encoder.getKey(), encoder.getValue());
         }
         if (!sections.isEmpty()) {
             sections.write(metadata.writeByte(TAGGED_VERSION));

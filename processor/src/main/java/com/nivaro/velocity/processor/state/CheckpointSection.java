@@ -5,17 +5,19 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.TaggedSections;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * A part of {@link CheckpointMetadata} that is stored in its {@link TaggedSections}.
  *
- * @param encoder must write nothing until the partition has applied a command of feature level 3 or higher, since release
+ * @param capturer runs on the shard, and returns an encoder that any thread may run later. That must write nothing until the partition has applied a command of feature level 3 or higher, since release
  *     0.3.0 cannot read a checkpoint with a section
  * @param decoder runs after the positional members have been restored, and only if the checkpoint has the section
  */
 public record CheckpointSection(
         int tag,
-        BiConsumer<PartitionComponents, ByteWriter> encoder,
+        Function<PartitionComponents, Consumer<ByteWriter>> capturer,
         BiConsumer<PartitionComponents, ByteReader> decoder) {
     static final int TOMBSTONES_TAG = 40;
 
@@ -39,10 +41,25 @@ public record CheckpointSection(
                     (components, section) -> components.archivedDecisions().restoreCheckpoint(section)),
             new CheckpointSection(
                     TOMBSTONES_TAG,
-                    (components, section) -> components.erasures().writeCheckpoint(section),
+                    components -> components.erasures().captureCheckpoint(),
                     (components, section) -> components.erasures().restoreCheckpoint(section)),
             new CheckpointSection(
                     3,
                     (components, section) -> components.windows().getSnapshots().writeCheckpoint(section),
                     (components, section) -> components.windows().getSnapshots().restoreCheckpoint(section)));
+
+    /** Defines a section that is small enough for the shard to encode. */
+    public CheckpointSection(
+            int tag,
+            BiConsumer<PartitionComponents, ByteWriter> encoder,
+            BiConsumer<PartitionComponents, ByteReader> decoder) {
+        this(
+                tag,
+                components -> {
+                    ByteWriter content = new ByteWriter();
+                    encoder.accept(components, content);
+                    return section -> section.writeBytes(content.getArray(), 0, content.getSize());
+                },
+                decoder);
+    }
 }
