@@ -11,6 +11,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** {@code velocity erase} on real nodes, followed by an export and an import. */
 @Tag("extended")
@@ -41,8 +43,11 @@ class EraseCommandTest {
 
         assertThat(runClusterCommand("list transactions 4111 --timeout 60s").getError())
                 .contains("can never be used again");
-        assertThat(runClusterCommand("import transactions " + input).errorOutput())
-                .contains("can never be used again");
+        JsonNode counts = JsonMapper.shared()
+                .readTree(
+                        runClusterCommand("import transactions --json " + input).output());
+        assertThat(counts.get("rejected_count").asInt()).isEqualTo(1);
+        assertThat(counts.get("duplicate_count").asInt()).isEqualTo(1);
         Path export = directory.resolve("export.jsonl");
         runClusterCommand("export transactions --output " + export).getOutput();
         assertThat(Files.readString(export)).contains("kept-event").doesNotContain("erased-event");
