@@ -65,3 +65,8 @@ One run per row, with the tracing build, without a preload, and with one fault o
 | | Growth | 15 | 5,866; 2.7% | 4,113 were in one zone whose generator was 55 ms late, 23 s before a new node served |
 
 So the long iterations of a drain are gone, and the rows for returns, rebuilds and resizes are still missed. What stands in the way is the shared disk, and a timeout that stays raised for about 16 s after a noisy period.
+
+## The drain was the benchmark's too
+
+The stall of all log writes came 0.9 s after the last move. A node deletes its old replicas in paced steps, but the benchmark then removed the three drained nodes, and deleted their whole data directories on the shared disk at once.
+It now renames them, as for a wipe. That is no gain of the product.

@@ -80,9 +80,14 @@ public final class ClusterScaler {
 
     /** Removes drained nodes. */
     public MetadataState removeNodes(List<Integer> nodeIds) {
+        return removeNodes(nodeIds, LocalNode::deleteData);
+    }
+
+    /** Removes drained nodes. {@code dataRemover} gets each local one after it has stopped. */
+    public MetadataState removeNodes(List<Integer> nodeIds, Consumer<LocalNode> dataRemover) {
         MetadataState state = client.submitMetadataCommand(new MetadataCommand.RemoveNodes(nodeIds), false);
         if (localCluster != null) {
-            localCluster.getMembership().deleteNodes(nodeIds);
+            localCluster.getMembership().deleteNodes(nodeIds, dataRemover);
         }
         return state;
     }

@@ -160,7 +160,7 @@ public final class LocalCluster {
 
     /** Deletes the data directory of a node that is not running. */
     public void wipeData(int nodeId) {
-        Directories.deleteTree(Path.of(getStoppedNode(nodeId).dataDirectory()));
+        getStoppedNode(nodeId).deleteData();
     }
 
     /** Deletes the tmpfs marker of a node that is not running, as a reboot of its machine would. */

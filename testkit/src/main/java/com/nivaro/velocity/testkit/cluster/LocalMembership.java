@@ -70,8 +70,8 @@ record LocalMembership(LocalCluster cluster, ClusterFiles files) {
                 .toList();
     }
 
-    /** Stops nodes that the cluster has removed, and deletes their data. Their logs stay. */
-    void deleteNodes(List<Integer> nodeIds) {
+    /** Stops nodes that the cluster has removed, and passes each to {@code dataRemover}. Their logs stay. */
+    void deleteNodes(List<Integer> nodeIds, Consumer<LocalNode> dataRemover) {
         files.runLocked(() -> {
             ClusterState state = files.readState();
             List<LocalNode> removedNodes = state.nodes().stream()
@@ -81,7 +81,7 @@ record LocalMembership(LocalCluster cluster, ClusterFiles files) {
                     removedNodes.stream().map(LocalNode::getProcess).toList());
             for (LocalNode node : removedNodes) {
                 cluster.deleteMarker(node.id());
-                cluster.wipeData(node.id());
+                dataRemover.accept(node);
             }
             files.writeState(state.withMembers(state.nodes().stream()
                     .filter(node -> !nodeIds.contains(node.id()))

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.testkit.cluster;
 
 import com.nivaro.velocity.testkit.os.DetachedProcess;
+import com.nivaro.velocity.testkit.os.Directories;
 import java.nio.file.Path;
 
 /**
@@ -21,6 +22,11 @@ public record LocalNode(
 
     public Path getLogFile() {
         return Path.of(dataDirectory).resolveSibling("node.log");
+    }
+
+    /** The node must not be running. */
+    public void deleteData() {
+        Directories.deleteTree(Path.of(dataDirectory));
     }
 
     LocalNode withPid(long newPid) {

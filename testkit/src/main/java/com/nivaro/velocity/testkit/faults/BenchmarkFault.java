@@ -5,8 +5,6 @@ import com.nivaro.velocity.testkit.cluster.LocalNode;
 import com.nivaro.velocity.testkit.lab.LabTopology;
 import com.nivaro.velocity.testkit.lab.ZoneLab.CutScope;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -113,13 +111,8 @@ public record BenchmarkFault(String name, Kind kind, Duration minDuration, Durat
         return durations;
     }
 
-    /** Holds the files of a wiped node until it is rebuilt. Their deletion would stall the disk that the other nodes share. */
-    static Path getFormerDataDirectory(LocalNode node) {
-        return Path.of(node.dataDirectory() + ".former");
-    }
-
     /** Injects the fault and ends it, except that a node which it stops stays down. */
-    Injection injectFault(FaultTarget node, Duration duration, double pauseShare) throws IOException {
+    Injection injectFault(FaultTarget node, Duration duration, double pauseShare, FormerData formerData) throws IOException {
         FaultTarget target = node.withHoldTime(duration);
         return switch (kind) {
             case NONE, RESIZE -> Injection.createHit("no fault " + target.holdFault());
@@ -134,7 +127,7 @@ public record BenchmarkFault(String name, Kind kind, Duration minDuration, Durat
             case WIPE -> {
                 target.supervisor().stopNode(target.getNodeId());
                 target.getCluster().deleteMarker(target.getNodeId());
-                Files.move(Path.of(target.node().dataDirectory()), getFormerDataDirectory(target.node()));
+                formerData.addNode(target.node());
                 yield Injection.createHit("emptied, down " + target.holdFault());
             }
             case PAUSE, RESIZE_PAUSE -> ProcessFaults.pauseNode(target);

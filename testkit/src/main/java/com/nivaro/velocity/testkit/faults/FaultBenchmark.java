@@ -6,7 +6,6 @@ import com.nivaro.velocity.testkit.cluster.LocalCluster;
 import com.nivaro.velocity.testkit.cluster.LocalNode;
 import com.nivaro.velocity.testkit.faults.FaultBenchmarkReport.Fault;
 import com.nivaro.velocity.testkit.load.LoadRun;
-import com.nivaro.velocity.testkit.os.Directories;
 import com.nivaro.velocity.testkit.os.Polling;
 import com.nivaro.velocity.testkit.report.DueCounts;
 import com.nivaro.velocity.testkit.report.LoadInterval;
@@ -66,6 +65,7 @@ public final class FaultBenchmark {
     private final Plan plan;
     private final PrintStream progress;
     private final List<Supplier<Fault>> results = new ArrayList<>();
+    private final FormerData formerData = new FormerData();
     private @Nullable String failure;
 
     public FaultBenchmark(LocalCluster cluster, LoadRun run, Workload workload, Plan plan, PrintStream progress) {
@@ -123,7 +123,7 @@ public final class FaultBenchmark {
         Period period = new Period(target, before, affectedPartitions, awaitTick());
         run.finishInterval();
         Polling.sleep(LEAD_TIME);
-        Injection injection = fault.injectFault(target, duration, plan.pauseShare());
+        Injection injection = fault.injectFault(target, duration, plan.pauseShare(), formerData);
         if (injection.isMissed()) {
             throw new IllegalStateException(fault.name() + " " + injection.description());
         }
@@ -132,10 +132,7 @@ public final class FaultBenchmark {
             period = period.finishPeriod(fault.name(), injection.description(), waitUntilLatencyRecovers(), 1);
             supervisor.startNode(target.getNodeId());
             period.finishPeriod(fault.name() + " return", "started", waitUntilSettled(target.probe()), 1);
-            if (fault.kind() == BenchmarkFault.Kind.WIPE) {
-                Directories.deleteTree(BenchmarkFault.getFormerDataDirectory(target.node()));
-                waitUntilSettled(target.probe());
-            }
+            deleteFormerData(target.probe());
         } else {
             period.finishPeriod(fault.name(), injection.description(), waitUntilSettled(target.probe()), 2);
         }
@@ -172,13 +169,20 @@ public final class FaultBenchmark {
                 period = period.finishPeriod(name, "before the fault", 0, MAX_ELECTIONS_PER_RESIZE);
                 Polling.sleep(LEAD_TIME);
                 String description =
-                        fault.injectFault(target, duration, plan.pauseShare()).description()
+                        fault.injectFault(target, duration, plan.pauseShare(), formerData).description()
                                 + (change.isRunning() ? "" : ", after the last move");
                 period = period.finishPeriod(fault.name(), description, waitUntilLatencyRecovers(), 2);
                 supervisor.startNode(target.getNodeId());
             }
-            String description = change.finishOperation();
+            String description = change.finishOperation(formerData::addNode);
             period.finishPeriod(name, description, waitUntilSettled(target.probe()), MAX_ELECTIONS_PER_RESIZE);
+        }
+        deleteFormerData(target.probe());
+    }
+
+    private void deleteFormerData(ClusterProbe probe) {
+        if (formerData.tryDeleteAll()) {
+            waitUntilSettled(probe);
         }
     }
 

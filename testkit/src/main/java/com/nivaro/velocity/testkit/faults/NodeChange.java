@@ -8,6 +8,7 @@ import com.nivaro.velocity.testkit.cluster.ClusterScaler;
 import com.nivaro.velocity.testkit.cluster.LocalNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Adds nodes, drains and removes nodes, or does both. */
 final class NodeChange implements Operation {
@@ -67,6 +68,11 @@ final class NodeChange implements Operation {
 
     @Override
     public String finishOperation() {
+        return finishOperation(LocalNode::deleteData);
+    }
+
+    /** {@code dataRemover} gets each drained node after it has stopped. */
+    String finishOperation(Consumer<LocalNode> dataRemover) {
         Duration timeout = probe.getRecoveryTimeout();
         if (!supervisor.superviseUntil(timeout, () -> !isRunning())) {
             ClusterStatus status = client.getStatus();
@@ -74,7 +80,7 @@ final class NodeChange implements Operation {
         }
         if (!drainedNodeIds.isEmpty()) {
             drainedNodeIds.forEach(supervisor::releaseNode);
-            checkMembers(scaler.removeNodes(drainedNodeIds));
+            checkMembers(scaler.removeNodes(drainedNodeIds, dataRemover));
         } else {
             checkMembers(client.getMetadata());
         }
