@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.raft.log.RecoveredLog;
 import com.nivaro.velocity.raft.message.Message;
+import com.nivaro.velocity.raft.message.Message.Acknowledgement;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +101,22 @@ class SuspicionScheduleTest {
         assertThat(electionMillis).isLessThanOrEqualTo(5);
         assertThat(group.getNode(2).appliedValues).containsExactly(1, 2);
         assertThat(group.getReplica(2).canPropose()).isTrue();
+    }
+
+    @Test
+    void sendsAVoterTheEntriesThatItLacksWithoutARejection() {
+        TestGroup group = startElectionWithUncommittedEntry(new Schedule(OwnerFault.SILENT, 0, 3, 1, 1, NO_LOSS));
+        List<Message> rejections = new ArrayList<>();
+        group.isMessageLost = (_, message) -> {
+            if (message instanceof Acknowledgement answer && answer.hasFlag(Acknowledgement.REJECTED)) {
+                rejections.add(message);
+            }
+            return false;
+        };
+
+        group.waitUntil(() -> group.getNode(3).appliedValues.contains(2));
+
+        assertThat(rejections).isEmpty();
     }
 
     /** Only the followers other than {@code laggingId} get the value 2. */

@@ -106,6 +106,13 @@ public final class Election {
         }
     }
 
+    /** Spares the voter that has fewer entries than the winner the round trip of a rejection. */
+    void shareVoterPosition(OwnerRole owner) {
+        if (sharedIndex > 0 && sharingMask != 0) {
+            owner.startStream(sharingMask, new LogPosition(sharedIndex, campaignEpoch - 1));
+        }
+    }
+
     public void stopCampaign() {
         isOwnerSuspected = false;
         isPreVoting = false;

@@ -252,7 +252,7 @@ public final class FollowerProgress {
         return batch;
     }
 
-    private void restartStream(LogPosition hint) {
+    void restartStream(LogPosition hint) {
         session = context.createSession();
         nextIndex = Math.max(0, log.findPossibleMatch(hint)) + 1;
         neededIndex = nextIndex;

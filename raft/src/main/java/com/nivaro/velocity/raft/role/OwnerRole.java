@@ -5,6 +5,7 @@ import com.nivaro.velocity.raft.context.ReplicaContext;
 import com.nivaro.velocity.raft.log.ConfigurationEntries;
 import com.nivaro.velocity.raft.log.EntryType;
 import com.nivaro.velocity.raft.log.LogEntry;
+import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.log.RaftLog;
 import com.nivaro.velocity.raft.message.Message.Acknowledgement;
 import com.nivaro.velocity.raft.message.Message.Append;
@@ -59,6 +60,15 @@ public final class OwnerRole implements Role {
                 .toArray(FollowerProgress[]::new);
         for (FollowerProgress follower : followers) {
             follower.updateMask();
+        }
+    }
+
+    /** Sends the voter with {@code voterMask} the entries after {@code last}, as if it had rejected a message. */
+    void startStream(int voterMask, LogPosition last) {
+        for (FollowerProgress follower : followers) {
+            if (follower.getMask() == voterMask) {
+                follower.restartStream(last);
+            }
         }
     }
 

@@ -103,8 +103,10 @@ public final class Roles {
             return deadlineNanos;
         }
         election.commitSharedEntries();
+        OwnerRole owner = new OwnerRole(context, handover);
+        election.shareVoterPosition(owner);
         election.stopCampaign();
-        role = new OwnerRole(context, handover);
+        role = owner;
         context.setOwner(context.nodeId);
         return Long.MAX_VALUE;
     }
