@@ -14,7 +14,7 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 | Area | Decision | Entry |
 |---|---|---|
 | Replication | Raft per partition, and reads without leases | [Replication](design/replication.md) |
-| | Detecting a failure and electing an owner | [Failover](design/failover.md), [heartbeats](design/failure-detection.md), [shorter elections](design/faster-elections.md) |
+| | Detecting a failure and electing an owner | [Failover](design/failover.md), [heartbeats](design/failure-detection.md), [shorter elections](design/faster-elections.md), [a bound on the timeout](design/bounded-timeout.md) |
 | | Catching up beside live traffic | [Returns and moves](design/returns-and-moves.md) |
 | | Leaving a node that stalls | [Stalls](design/stalls.md) |
 | | Verifying an old, empty or damaged disk | [Disk verification](design/disk-verification.md) |

@@ -47,7 +47,7 @@ final class PeerDispatcher {
             return;
         }
         if (type == PeerMessageType.HEARTBEAT) {
-            heartbeats.receiveHeartbeat(fromNodeId, partition, frame);
+            heartbeats.receiveHeartbeat(fromNodeId, partition, frame, inputClock.readNanos());
             return;
         }
         if (type == PeerMessageType.ROUND_REQUEST) {

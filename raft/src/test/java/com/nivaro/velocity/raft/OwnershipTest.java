@@ -270,6 +270,34 @@ class OwnershipTest {
     }
 
     @Test
+    void returnsOwnershipWithinAMinuteHoweverOftenThePreferredOwnerStallsAtIntervalsOf35Seconds() {
+        TestGroup group = TestGroup.startGroup();
+        for (int stallCount = 1; stallCount <= 12; stallCount++) {
+            group.getNode(1).stallPercent = 60;
+            group.waitUntil(() -> !group.getReplica(1).isOwner());
+            group.getNode(1).stallPercent = 0;
+            assertThat(countSecondsUntilFailback(group))
+                    .as("stallCount=%s", stallCount)
+                    .isLessThan(60);
+            group.runForMillis(35_000);
+        }
+    }
+
+    @Test
+    void doublesTheDelayOfAReturnUpTo24SecondsWhileThePreferredOwnerFailsAgainAtOnce() {
+        TestGroup group = TestGroup.startGroup();
+        List<Integer> delaySeconds = new ArrayList<>();
+        for (int failureCount = 0; failureCount < 6; failureCount++) {
+            group.isolateNode(1);
+            group.runForMillis(500);
+            group.healLinks();
+            group.runForMillis(500);
+            delaySeconds.add(countSecondsUntilFailback(group));
+        }
+        assertThat(delaySeconds).containsExactly(3, 6, 12, 24, 24, 24);
+    }
+
+    @Test
     void returnsOwnershipAlthoughThePreferredOwnerIsBrieflyLateEveryFewSeconds() {
         TestGroup group = TestGroup.startGroup();
         group.isolateNode(1);
@@ -303,6 +331,14 @@ class OwnershipTest {
         group.runForMillis(1_000);
 
         assertThat(group.waitForOwner().id).isEqualTo(1);
+    }
+
+    private static int countSecondsUntilFailback(TestGroup group) {
+        int seconds = 0;
+        for (; !group.getReplica(1).isOwner() && seconds < 60; seconds++) {
+            group.runForMillis(1_000);
+        }
+        return seconds;
     }
 
     private static TestGroup startGroupWithReachability() {

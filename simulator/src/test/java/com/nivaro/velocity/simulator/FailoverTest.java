@@ -30,7 +30,7 @@ class FailoverTest {
         ISOLATION(34),
         INBOUND_CUT(35),
         OUTBOUND_CUT(34),
-        SLOW_INBOUND_LINKS(35);
+        SLOW_INBOUND_LINKS(26);
 
         final long medianGapMillis;
 
@@ -149,6 +149,21 @@ class FailoverTest {
                 scenario.runForMillis(7_000);
                 scenario.simulation.waitUntil("ownership returns", () -> scenario.getOwnerId(0) == 1);
             }
+        }
+    }
+
+    @Test
+    void replacesAPausedOwnerWithin65MillisSoonAfterAllNodesHaveStalled() {
+        try (Scenario scenario = startScenario(1)) {
+            RandomPauses.createUniform(0.3, 150).schedulePauses(scenario, 1, 12);
+            scenario.runForMillis(14_300);
+            int ownerId = scenario.getOwnerId(0);
+            scenario.cluster.getNode(ownerId).setPaused(true);
+            // An idle shard sends its next heartbeat within 20 ms.
+            scenario.runForMillis(20 + 65);
+
+            assertThat(scenario.getOwnerId(0)).isNotEqualTo(ownerId);
+            scenario.cluster.getNode(ownerId).setPaused(false);
         }
     }
 

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.engine.liveness;
 
 import com.nivaro.velocity.engine.context.Instants;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -9,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  * is identified by its stamp, which is the sender's time without its own pauses.
  */
 final class PeerHeartbeats {
-    /** After a suspicion, the next one waits this long. That bounds the elections until the timeout has adapted. */
+    /** For this long after a suspicion, the timeout is at its limit. That bounds the elections until it has adapted. */
     private static final long HOLD_OFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** A shorter suspicion was a stall, which may be usual for the machine. */
@@ -24,6 +25,9 @@ final class PeerHeartbeats {
     /** Heartbeats that were sent over this time and were all slow show a slow link, which no pause below the timeout imitates. */
     private static final long MIN_SLOW_LINK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** A peer that has sent this many heartbeats while a reply was due is running, so its link delays the reply. */
+    private static final int MIN_RUNNING_HEARTBEAT_COUNT = 6;
+
     private static final int MAX_PENDING_COUNT = 64;
 
     private final RoundTripHistory history;
@@ -31,6 +35,10 @@ final class PeerHeartbeats {
     /** A ring of the oldest stamps without a reply. */
     private final long[] pendingStamps = new long[MAX_PENDING_COUNT];
 
+    /** A ring of the times at which the peer's last heartbeats arrived, on the clock of the stamps. */
+    private final long[] activityStamps = new long[MIN_RUNNING_HEARTBEAT_COUNT];
+
+    private int oldestActivitySlot;
     private int firstSlot;
     private int pendingCount;
     private long lastStamp = Instants.NEVER;
@@ -43,11 +51,13 @@ final class PeerHeartbeats {
     private boolean hasLateReply;
     private long suspicionStartNanos;
     private long firstLateRoundTripNanos;
+    private boolean isInHoldOff;
     private long holdOffEndNanos = Instants.NEVER;
     private long settlingEndNanos = Instants.NEVER;
 
     PeerHeartbeats(long minMarginNanos) {
         history = new RoundTripHistory(minMarginNanos);
+        Arrays.fill(activityStamps, Instants.NEVER);
     }
 
     boolean isSuspected() {
@@ -55,7 +65,7 @@ final class PeerHeartbeats {
     }
 
     long getTimeoutNanos() {
-        return history.getTimeoutNanos();
+        return isInHoldOff ? history.getTimeoutLimitNanos() : history.getTimeoutNanos();
     }
 
     void recordHeartbeat(long stamp) {
@@ -63,6 +73,12 @@ final class PeerHeartbeats {
         if (pendingCount < MAX_PENDING_COUNT) {
             pendingStamps[(firstSlot + pendingCount++) % MAX_PENDING_COUNT] = stamp;
         }
+    }
+
+    /** Records a heartbeat from the shard that answers this one's. */
+    void recordPeerActivity(long activeNanos) {
+        activityStamps[oldestActivitySlot] = activeNanos;
+        oldestActivitySlot = (oldestActivitySlot + 1) % activityStamps.length;
     }
 
     /** A reply also settles the earlier heartbeats, which may have been lost. */
@@ -76,6 +92,7 @@ final class PeerHeartbeats {
             pendingCount--;
         }
         long roundTripNanos = activeNanos - stamp;
+        history.recordReply(roundTripNanos, nowNanos);
         boolean isSlow = nowNanos >= settlingEndNanos && history.isSlow(roundTripNanos);
         firstSlowStamp = isSlow ? Math.min(firstSlowStamp, stamp) : Long.MAX_VALUE;
         if (!isSuspected) {
@@ -94,19 +111,24 @@ final class PeerHeartbeats {
 
     /** Returns the time until the oldest heartbeat without a reply is overdue, or the largest long if there is none. */
     long getRemainingNanos(long activeNanos) {
-        if (repliedStamp == lastStamp || history.getTimeoutNanos() == RoundTripHistory.NO_TIMEOUT) {
+        if (repliedStamp == lastStamp || getTimeoutNanos() == RoundTripHistory.NO_TIMEOUT) {
             return Long.MAX_VALUE;
         }
         // If the ring has overflowed, it lacks the stamps that follow the replied one closely.
         boolean hasOverflowed = pendingCount == 0 || (isSuspected && hasLateReply);
-        return (hasOverflowed ? repliedStamp : pendingStamps[firstSlot]) + history.getTimeoutNanos() - activeNanos;
+        return (hasOverflowed ? repliedStamp : pendingStamps[firstSlot]) + getTimeoutNanos() - activeNanos;
     }
 
     /** Starts or ends the suspicion, and returns whether it did. */
     boolean updateSuspicion(long activeNanos, long nowNanos) {
-        boolean isOverdue = getRemainingNanos(activeNanos) <= 0 || hasSlowLink();
+        isInHoldOff = !isSuspected && nowNanos < holdOffEndNanos;
+        if (!isSuspected && !isInHoldOff && isRunningWithoutReply(activeNanos, nowNanos)) {
+            // The suspicion then lasts until a reply is not slow.
+            firstSlowStamp = repliedStamp - MIN_SLOW_LINK_NANOS;
+        }
+        boolean isOverdue = getRemainingNanos(activeNanos) <= 0 || (!isInHoldOff && hasSlowLink());
         if (!isSuspected) {
-            return isOverdue && nowNanos >= holdOffEndNanos && trySuspect(nowNanos);
+            return isOverdue && trySuspect(nowNanos);
         }
         if (isOverdue || !hasLateReply) {
             return false;
@@ -120,6 +142,15 @@ final class PeerHeartbeats {
             history.addSample(firstLateRoundTripNanos, nowNanos);
         }
         return true;
+    }
+
+    /** The margin of the timeout allows for a pause. A peer that is known to run needs only that of a slow link. */
+    private boolean isRunningWithoutReply(long activeNanos, long nowNanos) {
+        long stamp = pendingStamps[firstSlot];
+        return pendingCount > 0
+                && nowNanos >= settlingEndNanos
+                && history.isSlow(activeNanos - stamp)
+                && activityStamps[oldestActivitySlot] > stamp + history.getShortestNanos();
     }
 
     private boolean hasSlowLink() {

@@ -66,12 +66,20 @@ public final class ShardHeartbeats {
         activeNanos = nowNanos;
     }
 
-    public void receiveHeartbeat(int fromNodeId, int partition, ByteReader body) {
+    public void receiveHeartbeat(int fromNodeId, int partition, ByteReader body, long nowNanos) {
         long stamp = body.readLong();
         messenger
                 .beginMessage(PeerMessageType.HEARTBEAT_REPLY, fromNodeId, partition)
                 .writeLong(stamp);
         messenger.endMessage();
+        Peer peer = findPeer(fromNodeId);
+        ClusterLayout layout = context.getLayout();
+        // Another shard of the node can run while the one that gets this shard's heartbeats is paused.
+        if (peer != null
+                && layout.getShardSlot(partition, fromNodeId) == layout.getShardSlot(peer.partition, fromNodeId)) {
+            advanceTime(nowNanos);
+            peer.heartbeats.recordPeerActivity(activeNanos);
+        }
     }
 
     public void receiveReply(int fromNodeId, ByteReader body, long nowNanos) {

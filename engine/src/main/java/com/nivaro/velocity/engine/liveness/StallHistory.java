@@ -3,20 +3,9 @@ package com.nivaro.velocity.engine.liveness;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
-/**
- * Recognizes a peer on a machine that stalls regularly. If that is every few seconds, an election at each stall would only
- * move ownership between such machines. Rarer stalls are worth one, unless they end before it does. Measurements:
- * {@code journal/design/faster-elections.md}.
- */
+/** Recognizes the stalls of a peer as regular once eight have occurred within a given time. */
 final class StallHistory {
     private static final int STALL_COUNT = 8;
-    private static final int TIMEOUT_FACTOR = 4;
-
-    // The time within which the stalls count as frequent, or as regular.
-    private static final long FREQUENT_SPAN_NANOS = TimeUnit.SECONDS.toNanos(80);
-    private static final long REGULAR_SPAN_NANOS = TimeUnit.MINUTES.toNanos(10);
-
-    private static final long REGULAR_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(45);
 
     /** Delays that are closer together belong to one stall. */
     private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -30,13 +19,18 @@ final class StallHistory {
     private final long[] startNanos = new long[STALL_COUNT];
     private final long[] roundTripNanos = new long[STALL_COUNT];
 
+    private final long maxSpanNanos;
     private long stallCount;
     private long expiryNanos;
-    private long timeoutNanos;
+    private long longestNanos;
 
-    /** Returns 0 unless the stalls are regular. */
-    long getTimeoutNanos() {
-        return timeoutNanos;
+    StallHistory(long maxSpanNanos) {
+        this.maxSpanNanos = maxSpanNanos;
+    }
+
+    /** Returns the longest round trip of the last stalls, or 0 unless they are regular. */
+    long getLongestNanos() {
+        return longestNanos;
     }
 
     void addStall(long lateRoundTripNanos, long nowNanos) {
@@ -53,20 +47,15 @@ final class StallHistory {
                 + (keptCount < STALL_COUNT / 2
                         ? MAX_QUIET_NANOS
                         : Math.min(MAX_QUIET_NANOS, QUIET_INTERVAL_COUNT * spanNanos / (keptCount - 1)));
-        if (keptCount == STALL_COUNT) {
-            if (spanNanos <= FREQUENT_SPAN_NANOS) {
-                timeoutNanos =
-                        TIMEOUT_FACTOR * Arrays.stream(roundTripNanos).max().orElseThrow();
-            } else {
-                timeoutNanos = spanNanos <= REGULAR_SPAN_NANOS ? REGULAR_TIMEOUT_NANOS : 0;
-            }
-        }
+        longestNanos = keptCount == STALL_COUNT && spanNanos <= maxSpanNanos
+                ? Arrays.stream(roundTripNanos).max().orElseThrow()
+                : 0;
     }
 
     void expireStalls(long nowNanos) {
         if (stallCount > 0 && nowNanos > expiryNanos) {
             stallCount = 0;
-            timeoutNanos = 0;
+            longestNanos = 0;
         }
     }
 
