@@ -12,7 +12,8 @@ final class NoiseMeter {
     /** Delayed replies that are closer together belong to one delay. */
     private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    // From the initial mean interval it takes at least five delays to reach that of noise, so a fault and its backlog do not.
+    // From the initial mean interval it takes at least five delays to reach that of noise, so a fault and its backlog
+    // do not.
     private static final long INITIAL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long MAX_NOISY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
     private static final int AVERAGING_COUNT = 3;

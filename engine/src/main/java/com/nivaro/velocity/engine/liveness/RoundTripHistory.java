@@ -87,7 +87,8 @@ final class RoundTripHistory {
 
     /** To be called for every reply, also for one that is no sample. */
     void recordReply(long roundTripNanos, long nowNanos) {
-        noise.recordReply(closedCount >= RECURRENCE_COUNT && roundTripNanos - shortestNanos > NOTICEABLE_DELAY_NANOS, nowNanos);
+        noise.recordReply(
+                closedCount >= RECURRENCE_COUNT && roundTripNanos - shortestNanos > NOTICEABLE_DELAY_NANOS, nowNanos);
     }
 
     /** Returns whether a round trip shows a slow link if it lasts. None does while the peer has such delays regularly. */

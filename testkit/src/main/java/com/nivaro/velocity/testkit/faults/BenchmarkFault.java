@@ -112,7 +112,8 @@ public record BenchmarkFault(String name, Kind kind, Duration minDuration, Durat
     }
 
     /** Injects the fault and ends it, except that a node which it stops stays down. */
-    Injection injectFault(FaultTarget node, Duration duration, double pauseShare, FormerData formerData) throws IOException {
+    Injection injectFault(FaultTarget node, Duration duration, double pauseShare, FormerData formerData)
+            throws IOException {
         FaultTarget target = node.withHoldTime(duration);
         return switch (kind) {
             case NONE, RESIZE -> Injection.createHit("no fault " + target.holdFault());

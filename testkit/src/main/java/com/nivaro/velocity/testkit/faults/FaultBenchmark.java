@@ -168,9 +168,9 @@ public final class FaultBenchmark {
                 change.waitUntilStarted(supervisor);
                 period = period.finishPeriod(name, "before the fault", 0, MAX_ELECTIONS_PER_RESIZE);
                 Polling.sleep(LEAD_TIME);
-                String description =
-                        fault.injectFault(target, duration, plan.pauseShare(), formerData).description()
-                                + (change.isRunning() ? "" : ", after the last move");
+                String description = fault.injectFault(target, duration, plan.pauseShare(), formerData)
+                                .description()
+                        + (change.isRunning() ? "" : ", after the last move");
                 period = period.finishPeriod(fault.name(), description, waitUntilLatencyRecovers(), 2);
                 supervisor.startNode(target.getNodeId());
             }
