@@ -54,9 +54,14 @@ final class MeasuredRequest<R> implements BiFunction<@Nullable R, @Nullable Thro
         long receivedNanos = dispatcher.clock().getNanos();
         ErrorCode code = request.recordResult(answer, failure, sentNanos, receivedNanos);
         if (code != null && canRetry(code)) {
-            retryAttempt(receivedNanos);
-            return null;
+            retryAttempt(code, receivedNanos);
+        } else {
+            finishRequest(answer, code, receivedNanos);
         }
+        return null;
+    }
+
+    private void finishRequest(@Nullable R answer, @Nullable ErrorCode code, long receivedNanos) {
         if (permits != null) {
             permits.release();
         }
@@ -66,7 +71,6 @@ final class MeasuredRequest<R> implements BiFunction<@Nullable R, @Nullable Thro
         } else {
             metrics.recordError(series, code, intendedNanos, receivedNanos);
         }
-        return null;
     }
 
     private boolean canRetry(ErrorCode code) {
@@ -78,14 +82,29 @@ final class MeasuredRequest<R> implements BiFunction<@Nullable R, @Nullable Thro
     }
 
     /** After a prompt refusal, the retry waits for the rest of the timeout. */
-    private void retryAttempt(long nowNanos) {
+    private void retryAttempt(ErrorCode code, long nowNanos) {
         long timeoutNanos = dispatcher.workload().attemptTimeout().toNanos();
         long remainingNanos = sentNanos + timeoutNanos - nowNanos;
         if (remainingNanos < timeoutNanos / 2) {
             sendAttempt(nowNanos);
         } else {
             CompletableFuture.delayedExecutor(remainingNanos, TimeUnit.NANOSECONDS, Runnable::run)
-                    .execute(() -> sendAttempt(dispatcher.clock().getNanos()));
+                    .execute(() -> sendDelayedAttempt(code, sentNanos + timeoutNanos));
+        }
+    }
+
+    /**
+     * One thread sends all delayed attempts, and a surge can outrun it. A caller would have given up on one that is later
+     * than all attempts together take, and their backlog would prolong the overload by seconds.
+     */
+    private void sendDelayedAttempt(ErrorCode code, long dueNanos) {
+        Workload workload = dispatcher.workload();
+        long nowNanos = dispatcher.clock().getNanos();
+        if (nowNanos - dueNanos
+                > workload.maxAttemptCount() * workload.attemptTimeout().toNanos()) {
+            finishRequest(null, code, nowNanos);
+        } else {
+            sendAttempt(nowNanos);
         }
     }
 }
