@@ -4,7 +4,7 @@ This was the manual's performance page. It has runs of nine commits, none later 
 
 The job is the authorization: a client submits a card transaction and receives the card's exact 5-minute count and spend,
 once the transaction is durable in two zones. The **sustained rate** is the highest offered rate at which p99.9 is at most
-20 ms, in each client zone and on burst cards, and every verified answer is right, for 10 minutes. [Scale-out](../../docs/reference/scale-out.md) has the
+20 ms, in each client zone and on burst cards, and every verified answer is right, for 10 minutes. [Scale-out](scale-out-until-0.1.0.md) has the
 measurements on separate machines, and [import](../../docs/develop/import.md) those of files and Kafka.
 
 ## Hardware and method

@@ -176,3 +176,22 @@ A handshake took 15 ms at p50 there, inside a zone too. With 48 generators offer
 ## Twelve nodes with the history store
 
 **Question.** Do twelve nodes acknowledge 90% of four times the saturation rate of three, with the hot merchant? On one machine of 32 CPUs, twelve nodes and their clients fill the machine before any node saturates, so that run could only compare CPU time. The smallest cluster that answers it has twelve nodes and twelve generators of 4 cores.
+
+**Runs.** Commit `f53f26f6`, in this order, by the method of [Scale-out](../../docs/reference/scale-out.md). Each cluster was new, and its first run also warmed it up. Latencies are those of the median generator. No run had a violation.
+
+| Nodes | Offered/s | Acknowledged/s | p50, p99.9 ms | Errors of all kinds of requests | Steal time of the nodes |
+|---|---:|---:|---|---:|---|
+| 4 × 3 | 1,560,000 | 1,559,000 | 26, 201 | 44,114 | Not recorded |
+| 4 × 3 | 2,760,000 | 2,709,000 | 74, 2,001 | 845,406 | Not recorded |
+| 12 | 1,560,000 | 1,549,000 | 40, 2,001 | 205,447 | Not recorded |
+| 12 | 2,760,000 | 2,338,000 | 35, 2,001 | 7,902,205 | 1 to 38% |
+| 12 | 3,600,000 | No result | | | 1 to 39% |
+| 4 × 3 | 1,560,000 | 1,556,000 | 18, 187 | 83,566 | Not recorded |
+| 4 × 3 | 3,600,000 | 2,680,000 | 891, 2,001 | 16,550,321 | 1 to 31% |
+| 12 | 1,560,000 | 1,562,000 | 30, 491 | 0 | Not recorded |
+| 12 | 3,600,000 | 2,440,000 | 1,068, 2,003 | 22,124,994 | 1 to 31% |
+
+The run without a result was stopped after 120 s, while seven generators were still in their audits, in which each reads the feed of all twelve. The other five had acknowledged 220,000/s each on average.
+
+**Answer.** 86% and 91%, so the target is neither clearly met nor clearly missed. Two pairs on hosts with this much steal time cannot separate those. Three nodes now saturate at about 675,000/s, where they reached 447,000/s before 0.1.0.
+In the run of twelve nodes at 2,760,000/s, eight generators got 99% of their rate and four got 29 to 69%. Those four had send delays of 170 to 730 ms, so part of that loss lies on the generators' machines. The shards of the nodes were 49 to 73% busy, and no node stood out as the hot merchant's.
