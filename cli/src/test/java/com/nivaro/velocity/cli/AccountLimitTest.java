@@ -100,15 +100,16 @@ class AccountLimitTest {
                 .position()
                 .partition();
         List<CompletableFuture<AppendResult>> attempts = new ArrayList<>();
-        int killedId = client.getStatus().partitions().get(partition).ownerNodeId();
         startCharges(client, attempts, 150);
         attempts.getFirst().join();
+        int killedId = Owners.waitForOwner(client, partition);
         startCharges(client, attempts, 250);
         cluster.killNode(killedId);
         startCharges(client, attempts, 400);
         cluster.startNode(killedId);
         cluster.waitUntilServing();
-        int pausedId = client.getStatus().partitions().get(partition).ownerNodeId();
+        attempts.getLast().join();
+ int pausedId = Owners.waitForOwner(client, partition);
         startCharges(client, attempts, 500);
         cluster.pauseNode(pausedId);
         startCharges(client, attempts, CHARGE_COUNT);
@@ -230,7 +231,7 @@ class AccountLimitTest {
     private static HttpResponse<String> sendRequest(HttpClient http, String url, String body)
             throws IOException, InterruptedException {
         return http.send(
-                HttpRequest.newBuilder(URI.create(url))
+                HttpRequest.newBuilder(URI.create(url + "?timeout_ms=60000"))
                         .version(HttpClient.Version.HTTP_1_1)
                         .header("Idempotency-Key", "http")
                         .POST(HttpRequest.BodyPublishers.ofString(body))

@@ -1,5 +1,8 @@
 package com.nivaro.velocity.cli;
 
+import com.nivaro.velocity.testkit.os.Polling;
+import java.util.concurrent.atomic.AtomicReference;
+import java.time.Duration;
 import static com.nivaro.velocity.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,7 +63,7 @@ final class BackupCommandsTest {
                                 .asInt())
                         .isEqualTo(1);
             }
-            assertThat(runCommand(REFUND + " --idempotency-key r2", restored).getError())
+            assertThat(getRefusalOfRefund(restored))
                     .contains("restore_not_accepted", "velocity restore accept");
             assertThat(runCommand("restore accept", restored).getError())
                     .contains("--schema FILE", "--schema-is-latest");
@@ -68,7 +71,7 @@ final class BackupCommandsTest {
             CommandResult refusal = runCommand("restore accept --json --schema " + invalidSchema, restored);
             assertThat(refusal.getError()).contains("invalid.yaml");
             assertThat(refusal.output()).startsWith("{\"valid\":false");
-            assertThat(runCommand(REFUND + " --idempotency-key r2", restored).getError())
+            assertThat(getRefusalOfRefund(restored))
                     .contains("restore_not_accepted");
             assertThat(runCommand("restore accept --schema-is-latest --json", restored)
                             .getJson()
@@ -80,5 +83,15 @@ final class BackupCommandsTest {
             new LocalCluster(source).deleteCluster();
             new LocalCluster(restored).deleteCluster();
         }
+    }
+
+    /** A call that has sent its binding twice cannot deny that binding, and only its repetition has the refusal's code. */
+    private static String getRefusalOfRefund(Path cluster) {
+        AtomicReference<String> error = new AtomicReference<>();
+        Polling.waitUntil(Duration.ofMinutes(1), () -> {
+            error.set(runCommand(REFUND + " --idempotency-key r2", cluster).getError());
+            return !error.get().contains("its idempotency key may be bound");
+        });
+        return error.get();
     }
 }

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.cli;
 
+import com.nivaro.velocity.protocol.NodeAddress;
 import static com.nivaro.velocity.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -57,13 +58,14 @@ class DailyLimitTest {
                 .servers(cluster.getServers())
                 .timeout(Duration.ofSeconds(60))
                 .connect()) {
-            int ownerId = client.getStatus().partitions().get(partition).ownerNodeId();
+            int ownerId = NodeAddress.NO_NODE;
             List<CompletableFuture<AppendResult>> attempts = new ArrayList<>();
             for (int index = 0; index < AUTHORIZATION_COUNT; index++) {
                 attempts.add(client.appendAsync(STREAM, createCharge(index)));
                 if (index == AUTHORIZATION_COUNT / 2) {
                     attempts.getFirst().join();
-                    cluster.killNode(ownerId);
+                    ownerId = Owners.waitForOwner(client, partition);
+ cluster.killNode(ownerId);
                 }
             }
             List<DecisionResult> outcomes = attempts.stream()

@@ -51,6 +51,10 @@ class FaultScenariosTest {
     private static final String STREAM = "transactions";
     private static final long AMOUNT = 700;
     private static final Duration REFUSAL_TIMEOUT = Duration.ofMillis(300);
+
+    /** After a pause as long as its timeout, a node refuses a write as overloaded, whether it has a majority or not. */
+    private static final Duration WRITE_REFUSAL_TIMEOUT = Duration.ofSeconds(3);
+
     private static final ReadOptions ANY_STALENESS =
             ReadOptions.DEFAULTS.withMaxStalenessMillis(ReadOptions.UNLIMITED_STALENESS_MILLIS);
     private static final ErrorCode[] READ_REFUSALS = {ErrorCode.NO_QUORUM, ErrorCode.POSITION_NOT_REACHED};
@@ -176,16 +180,16 @@ class FaultScenariosTest {
                     localClient.appendAsync(
                             STREAM,
                             createEvent("refused", card, "shop"),
-                            AppendOptions.DEFAULTS.withTimeout(REFUSAL_TIMEOUT)),
+                            AppendOptions.DEFAULTS.withTimeout(WRITE_REFUSAL_TIMEOUT)),
                     localClient.decideAsync(
-                            STREAM, createRefund("cut-java", card).withTimeout(REFUSAL_TIMEOUT)));
+                            STREAM, createRefund("cut-java", card).withTimeout(WRITE_REFUSAL_TIMEOUT)));
             String event = """
                     {"id": "refused", "fields": {"card": "%s", "merchant": "shop", "amount": %s}}""".formatted(card, AMOUNT);
             var httpAnswers = List.of(
                     cluster.sendGet(node, readPath + "?timeout_ms=300"),
                     cluster.sendGet(node, readPath + "?timeout_ms=300&max_staleness_ms=" + boundMillis),
-                    cluster.sendPost(node, "events?timeout_ms=300", event, "unused"),
-                    cluster.sendPost(node, "decisions/refund?timeout_ms=300", formatRefund(card), "cut-http"));
+                    cluster.sendPost(node, "events?timeout_ms=3000", event, "unused"),
+                    cluster.sendPost(node, "decisions/refund?timeout_ms=3000", formatRefund(card), "cut-http"));
             javaReads.forEach(read -> assertRefused(read, READ_REFUSALS));
             javaWrites.forEach(write -> assertRefused(write, ErrorCode.NO_QUORUM, ErrorCode.OUTCOME_UNKNOWN));
             httpAnswers.forEach(

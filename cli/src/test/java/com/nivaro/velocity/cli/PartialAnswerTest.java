@@ -1,5 +1,7 @@
 package com.nivaro.velocity.cli;
 
+import com.nivaro.velocity.testkit.os.Polling;
+import java.util.function.Supplier;
 import static com.nivaro.velocity.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,7 +30,7 @@ import tools.jackson.databind.json.JsonMapper;
 @Tag("extended")
 class PartialAnswerTest {
     @Test
-    void readsAndScoresWhileOneReplicaSetIsDown(@TempDir Path directory) throws Exception {
+    void readsAndScoresWhileOneReplicaSetIsDown(@TempDir Path directory) {
         LocalCluster cluster = new LocalCluster(directory);
         try {
             runCommand("cluster start --nodes 6 --shards 1", directory).getOutput();
@@ -50,26 +52,38 @@ class PartialAnswerTest {
                 assertThat(scorer.scoreAuthorization("a2", card, stoppedMerchant, 150_000))
                         .containsExactly("card_spend");
 
-                ReadResult result =
-                        client.read("transactions", "merchant", merchant, ReadOptions.DEFAULTS.withPartialAllowed());
-                assertThat(result.missingSources()).isEqualTo(stoppedPartitions);
-                assertThat(result.stale()).isTrue();
-                assertThat(result.aggregates().getLong("count_5m")).isOne();
-
-                JsonNode printed = runCommand(
-                                "get transactions merchant " + merchant + " --allow-partial --json", directory)
-                        .getJson();
-                JsonNode served = readOverHttp(cluster.getNode(1).httpUrl() + "/v1/streams/transactions/keys/merchant/"
-                        + merchant + "?allow_partial=true");
-                for (JsonNode answer : List.of(printed, served)) {
-                    assertThat(answer.get("missing_sources").valueStream().map(JsonNode::asInt))
-                            .isEqualTo(stoppedPartitions);
-                    assertThat(answer.get("stale").asBoolean()).isTrue();
-                }
+                waitForMissingSources(stoppedPartitions, () -> {
+                    ReadResult result =
+                            client.read("transactions", "merchant", merchant, ReadOptions.DEFAULTS.withPartialAllowed());
+                    assertThat(result.stale()).isTrue();
+                    if (result.missingSources().equals(stoppedPartitions)) {
+                        assertThat(result.aggregates().getLong("count_5m")).isOne();
+                    }
+                    return result.missingSources();
+                });
+                String command = "get transactions merchant " + merchant + " --allow-partial --json";
+                waitForMissingSources(stoppedPartitions, () -> getMissingSources(runCommand(command, directory).getJson()));
+                String url = cluster.getNode(1).httpUrl() + "/v1/streams/transactions/keys/merchant/" + merchant
+                        + "?allow_partial=true&timeout_ms=60000";
+                waitForMissingSources(stoppedPartitions, () -> getMissingSources(readOverHttp(url)));
             }
         } finally {
             cluster.deleteCluster();
         }
+    }
+
+    /** A running source that stalls for 500 ms is missing too. */
+    private static void waitForMissingSources(List<Integer> stoppedPartitions, Supplier<List<Integer>> read) {
+        assertThat(Polling.waitUntil(Duration.ofMinutes(1), () -> {
+            List<Integer> missingSources = read.get();
+            assertThat(missingSources).containsAll(stoppedPartitions);
+            return missingSources.equals(stoppedPartitions);
+        })).as("only the stopped partitions are missing").isTrue();
+    }
+
+    private static List<Integer> getMissingSources(JsonNode answer) {
+        assertThat(answer.get("stale").asBoolean()).isTrue();
+        return answer.get("missing_sources").valueStream().map(JsonNode::asInt).toList();
     }
 
     private static String findKey(Predicate<String> condition) {
@@ -80,13 +94,10 @@ class PartialAnswerTest {
                 .orElseThrow();
     }
 
-    private static JsonNode readOverHttp(String url) throws Exception {
+    private static JsonNode readOverHttp(String url) {
         try (HttpClient http = HttpClient.newHttpClient()) {
             return JsonMapper.shared()
-                    .readTree(http.send(
-                                    HttpRequest.newBuilder(URI.create(url)).build(),
-                                    HttpResponse.BodyHandlers.ofString())
-                            .body());
+                    .readTree(http.sendAsync(HttpRequest.newBuilder(URI.create(url)).build(), HttpResponse.BodyHandlers.ofString()).join().body());
         }
     }
 }

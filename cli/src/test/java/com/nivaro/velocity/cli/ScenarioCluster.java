@@ -128,14 +128,7 @@ final class ScenarioCluster implements AutoCloseable {
 
     /** Waits until the partition of {@code key} has an owner that satisfies {@code condition}, and returns it. */
     NodeAddress waitForOwner(String key, IntPredicate condition) {
-        int[] ownerId = {NodeAddress.NO_NODE};
-        boolean isFound = Polling.waitUntil(TIMEOUT, () -> {
-            ClusterStatus status = client.getStatus();
-            ownerId[0] = status.partitions().get(getLayout().findPartition(key)).ownerNodeId();
-            return ownerId[0] != NodeAddress.NO_NODE && condition.test(ownerId[0]);
-        });
-        assertThat(isFound).as("the last owner was node %s", ownerId[0]).isTrue();
-        return getLayout().getNode(ownerId[0]);
+        return getLayout().getNode(Owners.waitForOwner(client, getLayout().findPartition(key), condition));
     }
 
     /** Sends a GET to {@code path} below the stream's URL, and returns the answer or the problem. */

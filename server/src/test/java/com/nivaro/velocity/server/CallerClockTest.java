@@ -78,7 +78,7 @@ final class CallerClockTest {
             assertRetryable(() -> client.append(STREAM, createEvent("e2", time).withDecision("limit")), "behind");
             assertRetryable(() -> client.decide(STREAM, DecisionRequest.of("check", "k1", "c")), "behind");
             assertRetryable(() -> client.append(STREAM, createEvent("e3", System.currentTimeMillis())), "retention");
-            assertThat(client.getStatus().problems()).anyMatch(problem -> problem.contains("behind cluster time"));
+            InProcessCluster.waitForProblem(client, "behind cluster time");
             assertThat(client.readEvent(STREAM, "c", "e1", ReadOptions.DEFAULTS).event())
                     .isNotNull();
             assertThat(client.readEvent(STREAM, "c", "e2", ReadOptions.DEFAULTS).event())

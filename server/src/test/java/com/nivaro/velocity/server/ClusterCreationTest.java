@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server;
 
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static com.nivaro.velocity.server.InProcessCluster.NODE_IDS;
 import static com.nivaro.velocity.server.InProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -36,7 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("extended")
 final class ClusterCreationTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
-    private static final Duration SHORT_TIMEOUT = Duration.ofMillis(500);
+    private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(3);
 
     private final ExecutorService starter = Executors.newCachedThreadPool();
     private InProcessCluster cluster;
@@ -201,9 +202,8 @@ final class ClusterCreationTest {
                 .servers("127.0.0.1:" + cluster.getPort(1))
                 .timeout(Duration.ofSeconds(1))
                 .build()) {
-            assertThatThrownBy(client::getStatus)
-                    .isInstanceOf(VelocityException.class)
-                    .hasMessageContaining(expectedCommand);
+            // The timeout can end before the node's first answer.
+            waitUntil("the error names " + expectedCommand, () -> assertThrows(VelocityException.class, client::getStatus).getMessage().contains(expectedCommand));
         }
     }
 

@@ -217,7 +217,7 @@ final class ConnectionTest {
 
     private static void writeRequest(ByteWriter writer, FrameType type) {
         int prefixOffset = type.beginFrame(writer);
-        writer.writeVarLong(1).writeVarLong(0).writeVarLong(1000).endLengthPrefix(prefixOffset);
+        writer.writeVarLong(1).writeVarLong(0).writeVarLong(60_000).endLengthPrefix(prefixOffset);
     }
 
     private static Socket connect(ByteWriter firstBytes) throws IOException {

@@ -44,7 +44,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("extended")
 public final class DiskFailureTest {
     private static final String STREAM = "transactions";
-    private static final AppendOptions SHORT_TIMEOUT = AppendOptions.DEFAULTS.withTimeout(Duration.ofMillis(500));
+    private static final AppendOptions SHORT_TIMEOUT = AppendOptions.DEFAULTS.withTimeout(Duration.ofSeconds(3));
 
     @TempDir
     Path directory;

@@ -55,6 +55,9 @@ public final class InProcessCluster implements AutoCloseable {
     private static final AtomicInteger NEXT_PORT_INDEX = new AtomicInteger();
     private static final int MAX_NODE_ID = 6;
 
+    /** A cold or descheduled shard exceeds the default, and the failover would turn a first answer into a duplicate. */
+    private static final String FAILURE_TIMEOUT_SETTING = "failure_timeout: 1s\n";
+
     private final Path directory;
     private final UUID clusterId;
     private final List<Integer> ports = findFreePorts(2 * MAX_NODE_ID);
@@ -102,7 +105,8 @@ public final class InProcessCluster implements AutoCloseable {
                             getPort(1),
                             getPort(2),
                             getPort(3));
-            Files.writeString(getConfigFile(nodeId), settings + extraSettings);
+            String defaults = extraSettings.contains("failure_timeout") ? "" : FAILURE_TIMEOUT_SETTING;
+            Files.writeString(getConfigFile(nodeId), settings + defaults + extraSettings);
         }
     }
 
@@ -112,6 +116,12 @@ public final class InProcessCluster implements AutoCloseable {
             assertThat(System.nanoTime() < deadlineNanos).as(description).isTrue();
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
         }
+    }
+
+    public static void waitForProblem(VelocityClient client, String text) {
+        waitUntil(
+                "the status has the problem: " + text,
+                () -> client.getStatus().problems().stream().anyMatch(problem -> problem.contains(text)));
     }
 
     public int getPort(int nodeId) {

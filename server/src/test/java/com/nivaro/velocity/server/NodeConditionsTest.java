@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server;
 
+import static com.nivaro.velocity.server.InProcessCluster.waitForProblem;
 import static com.nivaro.velocity.server.InProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -100,9 +101,7 @@ final class NodeConditionsTest {
         return new StopSafety(client.getLayout(), client.getStatus()).findObstacles(List.of(nodeId));
     }
 
-    private static void waitForProblem(VelocityClient client, String text) {
-        waitUntil(text, () -> client.getStatus().problems().stream().anyMatch(problem -> problem.contains(text)));
-    }
+    
 
     private boolean isReady(int nodeId) {
         try {

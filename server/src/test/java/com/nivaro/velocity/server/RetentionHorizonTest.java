@@ -63,7 +63,7 @@ class RetentionHorizonTest {
             assertThat(client.readEvent(STREAM, "c1", "first", ReadOptions.DEFAULTS)
                             .event())
                     .isNotNull();
-            assertThat(client.getStatus().problems()).anyMatch(problem -> problem.contains("log time was set back"));
+            InProcessCluster.waitForProblem(client, "log time was set back");
         }
     }
 

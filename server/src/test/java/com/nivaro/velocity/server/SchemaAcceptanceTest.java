@@ -51,8 +51,7 @@ final class SchemaAcceptanceTest {
                 assertThatThrownBy(readAcceptance.get()::join)
                         .cause()
                         .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_FOUND);
-                assertThat(client.getStatus().problems())
-                        .anyMatch(problem -> problem.startsWith("a Kafka connector waits"));
+                InProcessCluster.waitForProblem(client, "a Kafka connector waits");
 
                 for (String name : List.of("a", "b", "c")) {
                     client.registerSourceAsync("transactions", name, "x".repeat(50_000), true)

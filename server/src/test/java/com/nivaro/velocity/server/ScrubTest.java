@@ -1,5 +1,7 @@
 package com.nivaro.velocity.server;
 
+import java.util.HashMap;
+import java.util.Map;
 import static com.nivaro.velocity.server.InProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -103,12 +105,12 @@ final class ScrubTest {
     }
 
     private static long getCounter(VelocityClient client, String name) {
-        return client.getStatusAsync(Duration.ofMillis(300))
-                .join()
-                .nodes()
-                .getFirst()
-                .counters()
-                .getOrDefault(name, -1L);
+        Map<String, Long> counters = new HashMap<>();
+        waitUntil("node 1 reports " + name, () -> {
+            counters.putAll(client.getStatus().nodes().getFirst().counters());
+            return counters.containsKey(name);
+        });
+        return counters.get(name);
     }
 
     private Path findFile(String pattern) {

@@ -1,5 +1,8 @@
 package com.nivaro.velocity.server;
 
+import com.nivaro.velocity.protocol.NodeAddress;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Gatherers;
 import static com.nivaro.velocity.server.InProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -27,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class StorageFailureTest {
     private static final String STREAM = "transactions";
     private static final int EVENT_COUNT = 6_000;
+    private static final int BATCH_SIZE = 200;
 
     @TempDir
     Path directory;
@@ -38,7 +42,7 @@ final class StorageFailureTest {
             try (VelocityClient client = cluster.connectClient()) {
                 appendEvents(client);
                 client.checkpoint();
-                damageRecordFiles(client.getStatus().partitions().getFirst().ownerNodeId());
+                damageRecordFiles(waitForOwner(client));
 
                 appendEvents(client);
 
@@ -204,11 +208,22 @@ final class StorageFailureTest {
         }
     }
 
+    /** An owner refuses lookups that queue up, and thousands at once could exhaust the client's budget for retries. */
     private static void appendEvents(VelocityClient client) {
         IntStream.range(0, EVENT_COUNT)
                 .mapToObj(number -> client.appendAsync(STREAM, createEvent(number)))
-                .toList()
-                .forEach(CompletableFuture::join);
+                .gather(Gatherers.windowFixed(BATCH_SIZE))
+                .forEach(batch -> batch.forEach(CompletableFuture::join));
+    }
+
+    /** A status names no owner during an election or a handover. */
+    private static int waitForOwner(VelocityClient client) {
+        AtomicInteger ownerId = new AtomicInteger();
+        waitUntil("partition 0 has an owner", () -> {
+            ownerId.set(client.getStatus().partitions().getFirst().ownerNodeId());
+            return ownerId.get() != NodeAddress.NO_NODE;
+        });
+        return ownerId.get();
     }
 
     /** The id is incompressible, so that the events fill several blocks. */

@@ -121,13 +121,7 @@ final class ArchivedDecisionTest {
         }
     }
 
-    /** A binding that the client has sent twice turns one refusal into {@code no_quorum}. */
     private static void assertRefused(VelocityClient client, int number, ErrorCode expectedCode) {
-        waitUntil("the refund gets a final refusal", () -> {
-            VelocityException refusal =
-                    assertThrows(VelocityException.class, () -> client.decide(STREAM, createRefund(number, number)));
-            assertThat(refusal.getCode()).isIn(expectedCode, ErrorCode.NO_QUORUM);
-            return refusal.getCode() == expectedCode;
-        });
+        PaymentTraffic.assertDecisionRefused(client, createRefund(number, number), expectedCode);
     }
 }

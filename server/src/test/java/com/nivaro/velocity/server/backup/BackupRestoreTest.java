@@ -83,9 +83,7 @@ final class BackupRestoreTest {
                     ErrorCode.INVALID_TOKEN,
                     () -> restoredClient.read(
                             STREAM, "card", "card-0", ReadOptions.DEFAULTS.withMinPosition(oldToken)));
-            assertRefused(
-                    ErrorCode.RESTORE_NOT_ACCEPTED,
-                    () -> restoredClient.decide(STREAM, PaymentTraffic.createRefund(-1, refunded)));
+            PaymentTraffic.assertDecisionRefused(restoredClient, PaymentTraffic.createRefund(-1, refunded), ErrorCode.RESTORE_NOT_ACCEPTED);
             // After a conflict, import and the connector try decisions that may be no guards, and must not stop at
             // them.
             assertRefused(
@@ -95,8 +93,7 @@ final class BackupRestoreTest {
                             PaymentTraffic.createCharge(refunded)
                                     .withDecision("refund")
                                     .withParameter("amount", 1)));
-            assertThat(restoredClient.getStatus().problems())
-                    .anyMatch(problem -> problem.contains("velocity restore accept"));
+            InProcessCluster.waitForProblem(restoredClient, "velocity restore accept");
 
             assertThat(restoredClient.acceptRestore()).contains(backup.backup().cutTime());
             assertThat(restoredClient

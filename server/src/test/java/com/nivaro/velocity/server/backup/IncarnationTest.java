@@ -389,7 +389,7 @@ final class IncarnationTest {
                 });
                 for (int number = 0; number < 20; number++) {
                     var refund = PaymentTraffic.createRefund(number, number + 1);
-                    assertRefused(ErrorCode.RESTORE_NOT_ACCEPTED, () -> client.decide(STREAM, refund));
+                    PaymentTraffic.assertDecisionRefused(client, refund, ErrorCode.RESTORE_NOT_ACCEPTED);
                 }
 
                 assertThat(client.acceptRestore()).isPresent();

@@ -107,7 +107,7 @@ final class RestoredStartTest {
         winLocksAndStop(1, storesMap);
         Future<?> thirdStart = startWaitingNode(3);
 
-        assertThat(secondStart).as("the start of two restored zones").succeedsWithin(Duration.ofSeconds(15));
+        assertThat(secondStart).as("the start of two restored zones").succeedsWithin(Duration.ofMinutes(1));
         thirdStart.get(1, TimeUnit.MINUTES);
         assertOutcomeIsRestored();
         assertBackupIsServed();

@@ -133,9 +133,9 @@ class HardLimitApiTest {
                 .requireProblem(400, "invalid_input", "limit");
         http.post(SET_LIMIT, "{'key':'other','event_id':'e','parameters':{'limit':1}}", header)
                 .requireProblem(400, "invalid_input", "event_id");
-        http.post(PAYMENTS + "/decisions/authorize", "{'key':'other'}", header)
+        http.post(PAYMENTS + "/decisions/authorize" + TIMEOUT, "{'key':'other'}", header)
                 .requireProblem(400, "invalid_input", "target: append");
-        http.post(PAYMENTS + "/decisions/unknown", "{'key':'other'}", header)
+        http.post(PAYMENTS + "/decisions/unknown" + TIMEOUT, "{'key':'other'}", header)
                 .requireProblem(404, "unknown_decision", "unknown");
         assertThat(http.get(state).requireOk().at("/state/limit").asLong()).isEqualTo(100);
 
@@ -146,16 +146,16 @@ class HardLimitApiTest {
                 .isEqualTo(http.get(state).requireOk().get("state"));
         http.post(SET_LIMIT, "{'key':'c2','parameters':{'limit':6}}", header)
                 .requireProblem(422, "identity_conflict", "");
-        http.get(PAYMENTS + "/keys/merchant/m/state").requireProblem(404, "unknown_key_name", "primary key");
+        http.get(PAYMENTS + "/keys/merchant/m/state" + TIMEOUT).requireProblem(404, "unknown_key_name", "primary key");
     }
 
-    /** Takes over 5 seconds, because an idle partition advances its log time at that interval. */
+    /** The event expires after 11 s, and an idle partition advances its log time every 5 s. */
     @Test
     void deletesAnExpiredEventFromAnIdlePartitionAndKeepsItsDecision() throws IOException {
         String agent = "an agent that no other record contains";
         String logins = "/v1/streams/logins";
         String event = "{'id':'l1','time':%s,'fields':{'user':'u','agent':'%s'}}"
-                .formatted(System.currentTimeMillis() + 3_000, agent);
+                .formatted(System.currentTimeMillis() + 9_000, agent);
         String review = "{'key':'u','event_id':'l1'}";
         http.post(logins + "/events" + TIMEOUT, event).requireOk();
         try (VelocityClient client = cluster.connectClient()) {

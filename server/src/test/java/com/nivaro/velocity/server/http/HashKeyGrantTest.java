@@ -1,5 +1,7 @@
 package com.nivaro.velocity.server.http;
 
+import com.nivaro.velocity.storage.file.Directories;
+import java.nio.file.NoSuchFileException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -282,18 +284,26 @@ class HashKeyGrantTest {
     }
 
     private static void assertNotStored(String... values) throws IOException {
-        try (Stream<Path> paths = Files.walk(directory.resolve("data-2"))) {
-            for (Path file : paths.filter(Files::isRegularFile).toList()) {
-                String content = Files.readString(file, StandardCharsets.ISO_8859_1);
-                for (String value : values) {
-                    ByteWriter packed = new ByteWriter();
-                    PackedText.write(packed, value);
-                    String packedText = new String(packed.toByteArray(), StandardCharsets.ISO_8859_1);
-                    assertThat(content.contains(value) || content.contains(packedText))
-                            .as("%s has a clear value", file)
-                            .isFalse();
+        assertNotStored(directory.resolve("data-2"), values);
+    }
+
+    private static void assertNotStored(Path path, String... values) throws IOException {
+        try {
+            if (Files.isDirectory(path)) {
+                for (Path child : Directories.listChildren(path)) {
+                    assertNotStored(child, values);
                 }
+                return;
             }
+            String content = Files.readString(path, StandardCharsets.ISO_8859_1);
+            for (String value : values) {
+                ByteWriter packed = new ByteWriter();
+                PackedText.write(packed, value);
+                String packedText = new String(packed.toByteArray(), StandardCharsets.ISO_8859_1);
+                assertThat(content.contains(value) || content.contains(packedText)).as("%s has a clear value", path).isFalse();
+            }
+        } catch (NoSuchFileException _) {
+            // The running node has deleted or renamed it.
         }
     }
 

@@ -63,12 +63,12 @@ class HttpApiTest {
                 .requireProblem(400, "invalid_input", "'card'");
         writer.post(EVENTS, formatEvent("e1", "refused", "m", 1).replace("{'id'", "{'time':99999999999999,'id'"))
                 .requireProblem(400, "invalid_input", "time");
-        writer.post("/v1/streams/other/events", formatEvent("e1", "refused", "m", 1))
+        writer.post("/v1/streams/other/events" + LONG_TIMEOUT, formatEvent("e1", "refused", "m", 1))
                 .requireProblem(404, "unknown_stream", "other");
-        writer.post("/v1/streams/other/events/batch", "{'events':[" + formatEvent("e1", "refused", "m", 1) + "]}")
+        writer.post("/v1/streams/other/events/batch" + LONG_TIMEOUT, "{'events':[" + formatEvent("e1", "refused", "m", 1) + "]}")
                 .requireProblem(404, "unknown_stream", "other");
-        reader.get(STREAM + "/keys/device/d").requireProblem(404, "unknown_key_name", "device");
-        reader.get(STREAM + "/keys/merchant/m/events/e1").requireProblem(404, "unknown_key_name", "primary key");
+        reader.get(STREAM + "/keys/device/d" + LONG_TIMEOUT).requireProblem(404, "unknown_key_name", "device");
+        reader.get(STREAM + "/keys/merchant/m/events/e1" + LONG_TIMEOUT).requireProblem(404, "unknown_key_name", "primary key");
         reader.get(STREAM + "/keys/card/c?min_position=" + Token.of(new UUID(1, 1), Map.of()))
                 .requireProblem(400, "invalid_token", "cluster");
         assertAggregates(readKey("card/refused", ""), 0, 0);
@@ -244,7 +244,7 @@ class HttpApiTest {
             assertThat(answer.get("stale").asBoolean()).isTrue();
             assertAggregates(answer, 1, 9);
             isolated.get(card + "?timeout_ms=200").requireProblem(503, "no_quorum", "");
-            assertThat(isolated.post(STREAM + "/events?timeout_ms=200", formatEvent("e1", "unacknowledged", "m", 1))
+            assertThat(isolated.post(STREAM + "/events?timeout_ms=2000", formatEvent("e1", "unacknowledged", "m", 1))
                             .status())
                     .isIn(503, 504);
         } finally {

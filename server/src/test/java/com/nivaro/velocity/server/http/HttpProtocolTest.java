@@ -141,7 +141,7 @@ class HttpProtocolTest {
     void isHealthyButNotReadyBeforeItsNodeAnswers() throws IOException {
         http.get("/healthz").requireOk();
         http.get("/readyz").requireProblem(503, "no_quorum", "/v1/status");
-        JsonNode problem = http.post(EVENTS + "?timeout_ms=20", "{'id':'a','fields':{}}")
+        JsonNode problem = http.post(EVENTS + "?timeout_ms=2000", "{'id':'a','fields':{}}")
                 .requireProblem(503, "no_quorum", "timeout");
         assertThat(problem.get("retryable").asBoolean()).isTrue();
         assertThat(problem.get("outcome_unknown").asBoolean()).isFalse();

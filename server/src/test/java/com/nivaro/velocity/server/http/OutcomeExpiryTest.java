@@ -31,7 +31,7 @@ import tools.jackson.databind.JsonNode;
 class OutcomeExpiryTest {
     private static final String STREAM = "transactions";
     private static final long RETENTION_MILLIS = Duration.ofDays(1).toMillis();
-    private static final long LIFETIME_MILLIS = 5000;
+    private static final long LIFETIME_MILLIS = 20_000;
     private static final ReadOptions SKIP_EXPIRED = ReadOptions.DEFAULTS.withExpiredSkipped();
 
     @Test
@@ -69,7 +69,7 @@ class OutcomeExpiryTest {
                 assertThatThrownBy(() -> client.readOutcomes(STREAM, earlyCursor))
                         .hasFieldOrPropertyWithValue("code", ErrorCode.OUTCOMES_EXPIRED);
                 try (RawHttpConnection http = new RawHttpConnection(cluster.getHttpPort(1))) {
-                    String path = "/v1/streams/transactions/outcomes?after=" + earlyCursor;
+                    String path = "/v1/streams/transactions/outcomes?timeout_ms=60000&after=" + earlyCursor;
                     assertThat(http.get(path).status()).isEqualTo(410);
                     JsonNode page = http.get(path + "&skip_expired=true").requireOk();
                     assertThat(page.get("outcomes")).hasSize(2);

@@ -229,7 +229,7 @@ class SensitiveFieldsTest {
                 .requireProblem(400, "invalid_input", "'card'");
         recordAnswer(http.post(target, "{'id':'e','fields':{'card':x%s}}".formatted(CARD)))
                 .requireProblem(400, "invalid_input", "JSON");
-        recordAnswer(http.get(STREAM + "/keys/card/" + CARD + "/events/none"))
+        recordAnswer(http.get(STREAM + "/keys/card/" + CARD + "/events/none" + TIMEOUT))
                 .requireProblem(404, "not_found", "event");
         recordAnswer(http.get(STREAM + "/key/card/" + CARD)).requireProblem(404, "not_found", "route");
     }
