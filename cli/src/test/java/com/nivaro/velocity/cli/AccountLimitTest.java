@@ -109,7 +109,7 @@ class AccountLimitTest {
         cluster.startNode(killedId);
         cluster.waitUntilServing();
         attempts.getLast().join();
- int pausedId = Owners.waitForOwner(client, partition);
+        int pausedId = Owners.waitForOwner(client, partition);
         startCharges(client, attempts, 500);
         cluster.pauseNode(pausedId);
         startCharges(client, attempts, CHARGE_COUNT);

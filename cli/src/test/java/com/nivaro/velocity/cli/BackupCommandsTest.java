@@ -1,17 +1,17 @@
 package com.nivaro.velocity.cli;
 
-import com.nivaro.velocity.testkit.os.Polling;
-import java.util.concurrent.atomic.AtomicReference;
-import java.time.Duration;
 import static com.nivaro.velocity.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
 import com.nivaro.velocity.testkit.cluster.LocalSecrets;
+import com.nivaro.velocity.testkit.os.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,16 +63,14 @@ final class BackupCommandsTest {
                                 .asInt())
                         .isEqualTo(1);
             }
-            assertThat(getRefusalOfRefund(restored))
-                    .contains("restore_not_accepted", "velocity restore accept");
+            assertThat(getRefusalOfRefund(restored)).contains("restore_not_accepted", "velocity restore accept");
             assertThat(runCommand("restore accept", restored).getError())
                     .contains("--schema FILE", "--schema-is-latest");
             Path invalidSchema = Files.writeString(directory.resolve("invalid.yaml"), "streams: 1");
             CommandResult refusal = runCommand("restore accept --json --schema " + invalidSchema, restored);
             assertThat(refusal.getError()).contains("invalid.yaml");
             assertThat(refusal.output()).startsWith("{\"valid\":false");
-            assertThat(getRefusalOfRefund(restored))
-                    .contains("restore_not_accepted");
+            assertThat(getRefusalOfRefund(restored)).contains("restore_not_accepted");
             assertThat(runCommand("restore accept --schema-is-latest --json", restored)
                             .getJson()
                             .get("lost_since"))

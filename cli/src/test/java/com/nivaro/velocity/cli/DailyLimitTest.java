@@ -1,6 +1,5 @@
 package com.nivaro.velocity.cli;
 
-import com.nivaro.velocity.protocol.NodeAddress;
 import static com.nivaro.velocity.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -9,6 +8,7 @@ import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.DecisionResult;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -65,7 +65,7 @@ class DailyLimitTest {
                 if (index == AUTHORIZATION_COUNT / 2) {
                     attempts.getFirst().join();
                     ownerId = Owners.waitForOwner(client, partition);
- cluster.killNode(ownerId);
+                    cluster.killNode(ownerId);
                 }
             }
             List<DecisionResult> outcomes = attempts.stream()

@@ -52,8 +52,8 @@ class FaultScenariosTest {
     private static final long AMOUNT = 700;
     private static final Duration REFUSAL_TIMEOUT = Duration.ofMillis(300);
 
-    /** After a pause as long as its timeout, a node refuses a write as overloaded, whether it has a majority or not. */
-    private static final Duration WRITE_REFUSAL_TIMEOUT = Duration.ofSeconds(3);
+    /** A node refuses an attempt with this text after a pause that exceeds its remaining time, with or without a majority. */
+    private static final String PAUSE_REFUSAL = "paused or busy";
 
     private static final ReadOptions ANY_STALENESS =
             ReadOptions.DEFAULTS.withMaxStalenessMillis(ReadOptions.UNLIMITED_STALENESS_MILLIS);
@@ -180,20 +180,23 @@ class FaultScenariosTest {
                     localClient.appendAsync(
                             STREAM,
                             createEvent("refused", card, "shop"),
-                            AppendOptions.DEFAULTS.withTimeout(WRITE_REFUSAL_TIMEOUT)),
+                            AppendOptions.DEFAULTS.withTimeout(REFUSAL_TIMEOUT)),
                     localClient.decideAsync(
-                            STREAM, createRefund("cut-java", card).withTimeout(WRITE_REFUSAL_TIMEOUT)));
+                            STREAM, createRefund("cut-java", card).withTimeout(REFUSAL_TIMEOUT)));
             String event = """
                     {"id": "refused", "fields": {"card": "%s", "merchant": "shop", "amount": %s}}""".formatted(card, AMOUNT);
             var httpAnswers = List.of(
                     cluster.sendGet(node, readPath + "?timeout_ms=300"),
                     cluster.sendGet(node, readPath + "?timeout_ms=300&max_staleness_ms=" + boundMillis),
-                    cluster.sendPost(node, "events?timeout_ms=3000", event, "unused"),
-                    cluster.sendPost(node, "decisions/refund?timeout_ms=3000", formatRefund(card), "cut-http"));
+                    cluster.sendPost(node, "events?timeout_ms=300", event, "unused"),
+                    cluster.sendPost(node, "decisions/refund?timeout_ms=300", formatRefund(card), "cut-http"));
             javaReads.forEach(read -> assertRefused(read, READ_REFUSALS));
             javaWrites.forEach(write -> assertRefused(write, ErrorCode.NO_QUORUM, ErrorCode.OUTCOME_UNKNOWN));
-            httpAnswers.forEach(
-                    answer -> assertThat(answer.join().at("/status").asInt()).isIn(503, 504));
+            assertThat(httpAnswers)
+                    .map(CompletableFuture::join)
+                    .allMatch(answer ->
+                            List.of(503, 504).contains(answer.at("/status").asInt())
+                                    || answer.at("/detail").asString().contains(PAUSE_REFUSAL));
 
             lab.healNetwork();
             localClient.append(STREAM, createEvent("refused", card, "shop"));
@@ -321,7 +324,8 @@ class FaultScenariosTest {
     private static void assertRefused(CompletableFuture<?> answer, ErrorCode... expectedCodes) {
         assertThatExceptionOfType(VelocityException.class)
                 .isThrownBy(() -> Futures.getResult(answer))
-                .satisfies(refusal -> assertThat(expectedCodes).contains(refusal.getCode()));
+                .matches(refusal -> List.of(expectedCodes).contains(refusal.getCode())
+                        || refusal.toString().contains(PAUSE_REFUSAL));
     }
 
     private static void assertTotals(ReadResult read, long expectedCount) {

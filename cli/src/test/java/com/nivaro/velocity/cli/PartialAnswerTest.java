@@ -1,7 +1,5 @@
 package com.nivaro.velocity.cli;
 
-import com.nivaro.velocity.testkit.os.Polling;
-import java.util.function.Supplier;
 import static com.nivaro.velocity.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +9,7 @@ import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.examples.FraudScorer;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
+import com.nivaro.velocity.testkit.os.Polling;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -19,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -53,8 +53,8 @@ class PartialAnswerTest {
                         .containsExactly("card_spend");
 
                 waitForMissingSources(stoppedPartitions, () -> {
-                    ReadResult result =
-                            client.read("transactions", "merchant", merchant, ReadOptions.DEFAULTS.withPartialAllowed());
+                    ReadResult result = client.read(
+                            "transactions", "merchant", merchant, ReadOptions.DEFAULTS.withPartialAllowed());
                     assertThat(result.stale()).isTrue();
                     if (result.missingSources().equals(stoppedPartitions)) {
                         assertThat(result.aggregates().getLong("count_5m")).isOne();
@@ -62,7 +62,9 @@ class PartialAnswerTest {
                     return result.missingSources();
                 });
                 String command = "get transactions merchant " + merchant + " --allow-partial --json";
-                waitForMissingSources(stoppedPartitions, () -> getMissingSources(runCommand(command, directory).getJson()));
+                waitForMissingSources(
+                        stoppedPartitions,
+                        () -> getMissingSources(runCommand(command, directory).getJson()));
                 String url = cluster.getNode(1).httpUrl() + "/v1/streams/transactions/keys/merchant/" + merchant
                         + "?allow_partial=true&timeout_ms=60000";
                 waitForMissingSources(stoppedPartitions, () -> getMissingSources(readOverHttp(url)));
@@ -75,10 +77,12 @@ class PartialAnswerTest {
     /** A running source that stalls for 500 ms is missing too. */
     private static void waitForMissingSources(List<Integer> stoppedPartitions, Supplier<List<Integer>> read) {
         assertThat(Polling.waitUntil(Duration.ofMinutes(1), () -> {
-            List<Integer> missingSources = read.get();
-            assertThat(missingSources).containsAll(stoppedPartitions);
-            return missingSources.equals(stoppedPartitions);
-        })).as("only the stopped partitions are missing").isTrue();
+                    List<Integer> missingSources = read.get();
+                    assertThat(missingSources).containsAll(stoppedPartitions);
+                    return missingSources.equals(stoppedPartitions);
+                }))
+                .as("only the stopped partitions are missing")
+                .isTrue();
     }
 
     private static List<Integer> getMissingSources(JsonNode answer) {
@@ -97,7 +101,11 @@ class PartialAnswerTest {
     private static JsonNode readOverHttp(String url) {
         try (HttpClient http = HttpClient.newHttpClient()) {
             return JsonMapper.shared()
-                    .readTree(http.sendAsync(HttpRequest.newBuilder(URI.create(url)).build(), HttpResponse.BodyHandlers.ofString()).join().body());
+                    .readTree(http.sendAsync(
+                                    HttpRequest.newBuilder(URI.create(url)).build(),
+                                    HttpResponse.BodyHandlers.ofString())
+                            .join()
+                            .body());
         }
     }
 }

@@ -1,9 +1,7 @@
 package com.nivaro.velocity.cli;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.nivaro.velocity.client.ClusterStatus;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.NodeAddress;
@@ -13,7 +11,6 @@ import com.nivaro.velocity.testkit.cluster.LocalCluster;
 import com.nivaro.velocity.testkit.cluster.TemporaryCluster;
 import com.nivaro.velocity.testkit.lab.ZoneLab;
 import com.nivaro.velocity.testkit.load.LoadRun;
-import com.nivaro.velocity.testkit.os.Polling;
 import com.nivaro.velocity.testkit.report.LoadReport;
 import com.nivaro.velocity.testkit.workload.Workload;
 import java.io.IOException;

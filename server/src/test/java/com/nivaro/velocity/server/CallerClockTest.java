@@ -1,7 +1,9 @@
 package com.nivaro.velocity.server;
 
+import static com.nivaro.velocity.server.InProcessCluster.callUntilUndelayed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.nivaro.velocity.client.AppendOptions;
 import com.nivaro.velocity.client.AppendResult;
@@ -36,6 +38,11 @@ import tools.jackson.databind.json.JsonMapper;
 final class CallerClockTest {
     private static final String STREAM = "charges";
     private static final Duration OFFSET = Duration.ofMinutes(10);
+
+    /** The client repeats a retryable refusal for this long. */
+    private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final AppendOptions BRIEF = AppendOptions.DEFAULTS.withTimeout(REFUSAL_TIMEOUT);
     private static final String SCHEMA = """
             streams:
               charges:
@@ -67,7 +74,7 @@ final class CallerClockTest {
         // Within the retention by the nodes' clocks, but outside the window.
         long time = System.currentTimeMillis() + Duration.ofMinutes(3).toMillis();
 
-        try (VelocityClient client = createBuilder().connect()) {
+        try (VelocityClient client = cluster.connectClient()) {
             AppendResult answer =
                     client.append(STREAM, createEvent("e1", time), AppendOptions.DEFAULTS.withInclude(List.of("shop")));
             assertThat(answer.aggregates().getIncompleteNames()).containsExactly("count_5m");
@@ -75,9 +82,14 @@ final class CallerClockTest {
                     .containsExactly("count_5m");
             assertThat(client.read(STREAM, "card", "c").aggregates().getIncompleteNames())
                     .containsExactly("count_5m");
-            assertRetryable(() -> client.append(STREAM, createEvent("e2", time).withDecision("limit")), "behind");
-            assertRetryable(() -> client.decide(STREAM, DecisionRequest.of("check", "k1", "c")), "behind");
-            assertRetryable(() -> client.append(STREAM, createEvent("e3", System.currentTimeMillis())), "retention");
+            assertRetryable(
+                    () -> client.append(STREAM, createEvent("e2", time).withDecision("limit"), BRIEF), "behind");
+            assertRetryable(
+                    () -> client.decide(
+                            STREAM, DecisionRequest.of("check", "k1", "c").withTimeout(REFUSAL_TIMEOUT)),
+                    "behind");
+            assertRetryable(
+                    () -> client.append(STREAM, createEvent("e3", System.currentTimeMillis()), BRIEF), "retention");
             InProcessCluster.waitForProblem(client, "behind cluster time");
             assertThat(client.readEvent(STREAM, "c", "e1", ReadOptions.DEFAULTS).event())
                     .isNotNull();
@@ -110,8 +122,9 @@ final class CallerClockTest {
         createCluster("", OFFSET.negated(), OFFSET.negated(), OFFSET.negated());
         cluster.startAllNodes();
 
-        try (VelocityClient client = createBuilder().connect()) {
-            assertRetryable(() -> client.append(STREAM, createEvent("e1", System.currentTimeMillis())), "ahead of");
+        try (VelocityClient client = cluster.connectClient()) {
+            assertRetryable(
+                    () -> client.append(STREAM, createEvent("e1", System.currentTimeMillis()), BRIEF), "ahead of");
             assertThat(client.read(STREAM, "card", "c", ReadOptions.DEFAULTS.withMaxStalenessMillis(500))
                             .stalenessMillis())
                     .as("a replica that is current by its own clock must prove it")
@@ -140,8 +153,7 @@ final class CallerClockTest {
         createCluster("", OFFSET, Duration.ZERO, Duration.ZERO);
         cluster.startAllNodes();
 
-        try (VelocityClient client =
-                createBuilder().timeout(Duration.ofSeconds(30)).connect()) {
+        try (VelocityClient client = cluster.connectClient()) {
             AppendResult answer = client.append(
                     STREAM, createEvent("e1", System.currentTimeMillis()).withDecision("limit"));
             assertThat(answer.aggregates().getIncompleteNames()).isEmpty();
@@ -157,8 +169,7 @@ final class CallerClockTest {
         createCluster("", Duration.ZERO, Duration.ZERO, Duration.ZERO);
         cluster.startAllNodes();
 
-        try (VelocityClient client =
-                        createBuilder().timeout(Duration.ofSeconds(30)).connect();
+        try (VelocityClient client = cluster.connectClient();
                 HttpClient http = HttpClient.newHttpClient()) {
             // After a default read through the gateway, node 1 knows cluster time.
             sendRequest("/keys/card/c?timeout_ms=30000", "", System.currentTimeMillis());
@@ -179,8 +190,7 @@ final class CallerClockTest {
         createCluster("clock_tolerance: 1m\n", offset, offset, offset);
         cluster.startAllNodes();
 
-        try (VelocityClient client =
-                createBuilder().timeout(Duration.ofSeconds(30)).connect()) {
+        try (VelocityClient client = cluster.connectClient()) {
             AppendResult answer = client.append(
                     STREAM, createEvent("e1", System.currentTimeMillis()).withDecision("limit"));
             assertThat(answer.aggregates().getIncompleteNames()).isEmpty();
@@ -193,8 +203,9 @@ final class CallerClockTest {
         createCluster("clock_tolerance: 5m\n", offset, offset, offset);
         cluster.startAllNodes();
 
-        try (VelocityClient client = createBuilder().connect()) {
-            assertRetryable(() -> client.append(STREAM, createEvent("e1", System.currentTimeMillis())), "ahead of");
+        try (VelocityClient client = cluster.connectClient()) {
+            assertRetryable(
+                    () -> client.append(STREAM, createEvent("e1", System.currentTimeMillis()), BRIEF), "ahead of");
         }
         long now = System.currentTimeMillis();
         assertThat(sendRequest("/events", formatEvent("h1", now, ""), now).toString())
@@ -216,7 +227,7 @@ final class CallerClockTest {
                     return nodeId;
                 });
             }
-            VelocityClientBuilder builder = createBuilder().timeout(Duration.ofSeconds(30));
+            VelocityClientBuilder builder = cluster.createClientBuilder();
             try {
                 assertThatThrownBy(builder::initializeCluster)
                         .hasMessageContainingAll("nodes [2, 3]", "--ignore-clock");
@@ -230,10 +241,6 @@ final class CallerClockTest {
         cluster = new InProcessCluster(directory, settings);
         Files.writeString(directory.resolve("schema.yaml"), SCHEMA);
         InProcessCluster.NODE_IDS.forEach(nodeId -> cluster.setClockOffset(nodeId, offsets[nodeId - 1]));
-    }
-
-    private VelocityClientBuilder createBuilder() {
-        return cluster.createClientBuilder().timeout(Duration.ofSeconds(3));
     }
 
     private static Event createEvent(String id, long time) {
@@ -250,7 +257,7 @@ final class CallerClockTest {
     }
 
     private static void assertRetryable(ThrowingCallable call, String expectedText) {
-        assertThatThrownBy(call)
+        assertThat(callUntilUndelayed(() -> catchThrowable(call)))
                 .hasMessageContainingAll("caller's clock", expectedText)
                 .isInstanceOfSatisfying(
                         VelocityException.class,
@@ -258,7 +265,7 @@ final class CallerClockTest {
     }
 
     /** Sends a GET to node 1 if {@code body} is empty, and otherwise a POST. */
-    private JsonNode sendRequest(String path, String body, long callerMillis) throws IOException, InterruptedException {
+    private JsonNode sendRequest(String path, String body, long callerMillis) {
         URI uri = URI.create("http://127.0.0.1:%s/v1/streams/%s%s".formatted(cluster.getHttpPort(1), STREAM, path));
         HttpRequest request = HttpRequest.newBuilder(uri)
                 .header("Velocity-Time", Long.toString(callerMillis))
@@ -267,8 +274,9 @@ final class CallerClockTest {
                 .build();
         try (HttpClient http = HttpClient.newHttpClient()) {
             return JsonMapper.shared()
-                    .readTree(http.send(request, HttpResponse.BodyHandlers.ofString())
-                            .body());
+                    .readTree(callUntilUndelayed(() -> http.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                            .join()
+                            .body()));
         }
     }
 }

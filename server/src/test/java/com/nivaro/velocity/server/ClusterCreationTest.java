@@ -1,10 +1,10 @@
 package com.nivaro.velocity.server;
 
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static com.nivaro.velocity.server.InProcessCluster.NODE_IDS;
 import static com.nivaro.velocity.server.InProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.ReadOptions;
@@ -203,7 +203,11 @@ final class ClusterCreationTest {
                 .timeout(Duration.ofSeconds(1))
                 .build()) {
             // The timeout can end before the node's first answer.
-            waitUntil("the error names " + expectedCommand, () -> assertThrows(VelocityException.class, client::getStatus).getMessage().contains(expectedCommand));
+            waitUntil(
+                    "the error names " + expectedCommand,
+                    () -> assertThrows(VelocityException.class, client::getStatus)
+                            .getMessage()
+                            .contains(expectedCommand));
         }
     }
 

@@ -1,8 +1,10 @@
 package com.nivaro.velocity.server;
 
+import static com.nivaro.velocity.server.InProcessCluster.callUntilUndelayed;
 import static com.nivaro.velocity.server.InProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.nivaro.velocity.client.AppendOptions;
@@ -76,7 +78,7 @@ public final class DiskFailureTest {
                                         .anyMatch(replica -> replica.problem().contains("MiB of free disk"))));
                 CompletableFuture<Void> checkpoint = client.checkpointAsync();
 
-                assertThatThrownBy(() -> appendEvent(client, 2, SHORT_TIMEOUT))
+                assertThat(callUntilUndelayed(() -> catchThrowable(() -> appendEvent(client, 2, SHORT_TIMEOUT))))
                         .isInstanceOfSatisfying(
                                 VelocityException.class,
                                 refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.OVERLOADED));

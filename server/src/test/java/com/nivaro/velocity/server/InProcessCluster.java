@@ -36,6 +36,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -122,6 +123,20 @@ public final class InProcessCluster implements AutoCloseable {
         waitUntil(
                 "the status has the problem: " + text,
                 () -> client.getStatus().problems().stream().anyMatch(problem -> problem.contains(text)));
+    }
+
+    /**
+     * Repeats an idempotent call while its result shows only a stall. A retryable refusal is repeated until the timeout, so
+     * the last attempt has just milliseconds: a pause then gets it refused as overloaded, or leaves it unanswered.
+     */
+    public static <T> T callUntilUndelayed(Supplier<T> call) {
+        List<T> results = new ArrayList<>();
+        waitUntil("a call is not delayed", () -> {
+            results.add(call.get());
+            String text = String.valueOf(results.getLast());
+            return !text.contains("paused or busy") && !text.contains("may have taken effect");
+        });
+        return results.getLast();
     }
 
     public int getPort(int nodeId) {

@@ -101,8 +101,6 @@ final class NodeConditionsTest {
         return new StopSafety(client.getLayout(), client.getStatus()).findObstacles(List.of(nodeId));
     }
 
-    
-
     private boolean isReady(int nodeId) {
         try {
             var url = URI.create("http://127.0.0.1:" + cluster.getHttpPort(nodeId) + "/readyz")

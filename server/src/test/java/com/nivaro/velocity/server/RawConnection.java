@@ -52,7 +52,12 @@ public final class RawConnection {
     public static ByteReader readResponse(Socket socket) throws IOException {
         ByteReader frame = readFrame(socket);
         for (FrameType type = FrameType.read(frame); type != FrameType.RESPONSE; type = FrameType.read(frame)) {
-            assertThat(type).isIn(FrameType.OWNER_CHANGED, FrameType.LAYOUT_CHANGED, FrameType.SCHEMA_CHANGED, FrameType.SUSPECTS_CHANGED);
+            assertThat(type)
+                    .isIn(
+                            FrameType.OWNER_CHANGED,
+                            FrameType.LAYOUT_CHANGED,
+                            FrameType.SCHEMA_CHANGED,
+                            FrameType.SUSPECTS_CHANGED);
             frame = readFrame(socket);
         }
         frame.readVarLong();

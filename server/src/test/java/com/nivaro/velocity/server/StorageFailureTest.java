@@ -1,14 +1,12 @@
 package com.nivaro.velocity.server;
 
-import com.nivaro.velocity.protocol.NodeAddress;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Gatherers;
 import static com.nivaro.velocity.server.InProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.storage.file.Directories;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -19,6 +17,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;

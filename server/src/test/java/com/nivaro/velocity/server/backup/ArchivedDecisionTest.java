@@ -6,7 +6,6 @@ import static com.nivaro.velocity.server.backup.PaymentTraffic.createCharge;
 import static com.nivaro.velocity.server.backup.PaymentTraffic.createRefund;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.nivaro.velocity.client.DecisionResult;
 import com.nivaro.velocity.client.ReadOptions;

@@ -83,7 +83,8 @@ final class BackupRestoreTest {
                     ErrorCode.INVALID_TOKEN,
                     () -> restoredClient.read(
                             STREAM, "card", "card-0", ReadOptions.DEFAULTS.withMinPosition(oldToken)));
-            PaymentTraffic.assertDecisionRefused(restoredClient, PaymentTraffic.createRefund(-1, refunded), ErrorCode.RESTORE_NOT_ACCEPTED);
+            PaymentTraffic.assertDecisionRefused(
+                    restoredClient, PaymentTraffic.createRefund(-1, refunded), ErrorCode.RESTORE_NOT_ACCEPTED);
             // After a conflict, import and the connector try decisions that may be no guards, and must not stop at
             // them.
             assertRefused(

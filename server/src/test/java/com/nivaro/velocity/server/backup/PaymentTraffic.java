@@ -1,9 +1,7 @@
 package com.nivaro.velocity.server.backup;
 
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import com.nivaro.velocity.protocol.VelocityException;
-import com.nivaro.velocity.protocol.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.nivaro.velocity.client.Aggregates;
 import com.nivaro.velocity.client.DecisionRequest;
@@ -13,6 +11,8 @@ import com.nivaro.velocity.client.EventResult;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.StoredEvent;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.storage.backup.ParallelTasks;
 import java.io.IOException;

@@ -150,7 +150,8 @@ class AuthorizationTest {
     void appendRoleNeitherReadsNorBinds() throws IOException {
         String body = "{'id':'h1','fields':{'card':'%s','merchant':'m','amount':1}%%s}".formatted(CARD);
         String events = "/v1/streams/transactions/events";
- sendHttp("append", "POST", events + "?timeout_ms=60000", body.formatted("")).requireOk();
+        sendHttp("append", "POST", events + "?timeout_ms=60000", body.formatted(""))
+                .requireOk();
         sendHttp("append", "POST", events + "?include=merchant", body.formatted(""))
                 .requireProblem(403, "forbidden", "role read");
         sendHttp("append", "POST", events + "?features=any", body.formatted(""))
@@ -187,7 +188,11 @@ class AuthorizationTest {
                     first.getToken().getClusterId(),
                     Map.of(first.position().partition(), first.position().offset() + 1000));
 
-            sendHttp("append", "POST", "/v1/streams/transactions/events?timeout_ms=60000&min_position=" + unreached, "{}")
+            sendHttp(
+                            "append",
+                            "POST",
+                            "/v1/streams/transactions/events?timeout_ms=60000&min_position=" + unreached,
+                            "{}")
                     .requireProblem(400, "invalid_token", "is lost");
 
             assertThat(decider.decide(STREAM, refund).replayed()).isTrue();

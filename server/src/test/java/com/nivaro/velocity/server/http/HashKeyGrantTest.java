@@ -1,7 +1,5 @@
 package com.nivaro.velocity.server.http;
 
-import com.nivaro.velocity.storage.file.Directories;
-import java.nio.file.NoSuchFileException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,17 +24,18 @@ import com.nivaro.velocity.protocol.frame.Welcome;
 import com.nivaro.velocity.protocol.hashing.StreamHashing;
 import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.RawConnection;
+import com.nivaro.velocity.storage.file.Directories;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -300,7 +299,9 @@ class HashKeyGrantTest {
                 ByteWriter packed = new ByteWriter();
                 PackedText.write(packed, value);
                 String packedText = new String(packed.toByteArray(), StandardCharsets.ISO_8859_1);
-                assertThat(content.contains(value) || content.contains(packedText)).as("%s has a clear value", path).isFalse();
+                assertThat(content.contains(value) || content.contains(packedText))
+                        .as("%s has a clear value", path)
+                        .isFalse();
             }
         } catch (NoSuchFileException _) {
             // The running node has deleted or renamed it.

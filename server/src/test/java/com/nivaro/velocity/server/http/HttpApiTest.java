@@ -65,10 +65,13 @@ class HttpApiTest {
                 .requireProblem(400, "invalid_input", "time");
         writer.post("/v1/streams/other/events" + LONG_TIMEOUT, formatEvent("e1", "refused", "m", 1))
                 .requireProblem(404, "unknown_stream", "other");
-        writer.post("/v1/streams/other/events/batch" + LONG_TIMEOUT, "{'events':[" + formatEvent("e1", "refused", "m", 1) + "]}")
+        writer.post(
+                        "/v1/streams/other/events/batch" + LONG_TIMEOUT,
+                        "{'events':[" + formatEvent("e1", "refused", "m", 1) + "]}")
                 .requireProblem(404, "unknown_stream", "other");
         reader.get(STREAM + "/keys/device/d" + LONG_TIMEOUT).requireProblem(404, "unknown_key_name", "device");
-        reader.get(STREAM + "/keys/merchant/m/events/e1" + LONG_TIMEOUT).requireProblem(404, "unknown_key_name", "primary key");
+        reader.get(STREAM + "/keys/merchant/m/events/e1" + LONG_TIMEOUT)
+                .requireProblem(404, "unknown_key_name", "primary key");
         reader.get(STREAM + "/keys/card/c?min_position=" + Token.of(new UUID(1, 1), Map.of()))
                 .requireProblem(400, "invalid_token", "cluster");
         assertAggregates(readKey("card/refused", ""), 0, 0);
@@ -244,9 +247,13 @@ class HttpApiTest {
             assertThat(answer.get("stale").asBoolean()).isTrue();
             assertAggregates(answer, 1, 9);
             isolated.get(card + "?timeout_ms=200").requireProblem(503, "no_quorum", "");
-            assertThat(isolated.post(STREAM + "/events?timeout_ms=2000", formatEvent("e1", "unacknowledged", "m", 1))
-                            .status())
-                    .isIn(503, 504);
+            RawHttpConnection.Response refusal;
+            // A pause during the last attempt, which has only milliseconds left, hides the cause.
+            do {
+                refusal =
+                        isolated.post(STREAM + "/events?timeout_ms=2000", formatEvent("e1", "unacknowledged", "m", 1));
+            } while (refusal.status() == 429 && refusal.body().contains("paused or busy"));
+            assertThat(refusal.status()).isIn(503, 504);
         } finally {
             writer.close();
             reader.close();

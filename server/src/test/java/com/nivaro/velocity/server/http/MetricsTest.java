@@ -81,7 +81,8 @@ class MetricsTest {
                             "/v1/streams/transactions/events?timeout_ms=30000",
                             "{'id':'e0','fields':{'card':'%s','merchant':'m','amount':2}}".formatted(CARD))
                     .requireProblem(422, "identity_conflict", "");
-            http.get("/v1/streams/%s/keys/card/%<s?timeout_ms=30000".formatted(CARD)).requireProblem(404, "unknown_stream", "");
+            http.get("/v1/streams/%s/keys/card/%<s?timeout_ms=30000".formatted(CARD))
+                    .requireProblem(404, "unknown_stream", "");
             http.get("/" + CARD).requireProblem(404, "not_found", "");
         }
         assertThat(sumSeries("velocity_request_errors_total{code=\"identity_conflict\"}"))
