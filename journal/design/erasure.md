@@ -32,7 +32,7 @@ a new event needs a time after the erasure. That was not tried.
 | Where writes are refused | Validation is too early: a write that waits for its lookup can be logged after the tombstone, and a replica that has restarted from a snapshot without the key would then decide otherwise. The owner checks just before it logs, also against tombstones that it has not applied |
 | A delta that carries the tombstone | It would need a new kind of window input, and all eight are taken. The client sends the tombstone instead, with the number of the source's last delta, and reports an unknown outcome until every partition has it |
 | The key as a value of `count_distinct`, `first` or `last` on a secondary key | It stays until its window passes. Removing it changes results, so all replicas would have to scan every key of the partition at one position |
-| A record of the erasure in the feed | None. A consumer that has not read an outcome gets `outcomes_expired`, and so loses nothing silently |
+| A record of the erasure in the feed | None. A consumer that has not read a decision gets `outcomes_expired`, and needs `skip_erased` to go on |
 
 ## Removing the data from files
 
@@ -61,6 +61,7 @@ The shard encoded that section at first. It now passes the immutable list to the
 ## Wrong guesses
 
 - The outbox numbers its deltas only at the end of an entry. The first version so missed those of a charge in the same entry as the erasure.
+- Counting an erased outcome as an expired one seemed enough. But refund services read with `skip_expired`, since their outcomes never expire, and would have missed an approval silently.
 - A backfill that skips erased events seemed harmless. An added `avg` can share its sum with an older aggregate, which still has those events, and was then wrong. It is now incomplete.
 
 ## Limits

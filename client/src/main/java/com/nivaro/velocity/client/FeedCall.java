@@ -28,15 +28,21 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
     /** Nodes bound a page by its encoded size, but a field of 3 bytes takes about 100 on the heap. */
     private static final int MAX_PAGE_FIELD_COUNT = 500_000;
 
-    /** {@code expiredCounts} has the number of expired outcomes from the cursor to each outcome, and to the page's end. */
+    /** {@code expiredCounts} has the number of expired outcomes from the cursor to each outcome, and to the page's end.
+     * {@code passesErasedDecision} says that those before the first outcome include one of an erased decision. */
     private record PartitionPage(
-            int partition, List<DecisionResult> outcomes, FeedHistory history, long[] expiredCounts) {
-        PartitionPage addExpiredCount(long count) {
+            int partition,
+            List<DecisionResult> outcomes,
+            FeedHistory history,
+            long[] expiredCounts,
+            boolean passesErasedDecision) {
+        PartitionPage prependGap(long count, boolean hasErasedDecision) {
             return new PartitionPage(
                     partition,
                     outcomes,
                     history,
-                    Arrays.stream(expiredCounts).map(own -> own + count).toArray());
+                    Arrays.stream(expiredCounts).map(own -> own + count).toArray(),
+                    passesErasedDecision || hasErasedDecision);
         }
     }
 
@@ -52,7 +58,7 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
         OutcomeCursor cursor =
                 OutcomeCursor.parse(cursorText, streamName, call.cluster().getClusterId());
         // Without a cursor, the feed starts at the oldest outcome that is retained.
-        ReadOptions feedOptions = cursorText == null ? options.withExpiredSkipped() : options;
+        ReadOptions feedOptions = cursorText == null ? options.withErasedSkipped() : options;
         FeedCall feed = new FeedCall(call, stream, cursor, limit, feedOptions.withMaxStalenessMillis(0));
         List<CompletableFuture<PartitionPage>> reads = IntStream.range(0, feed.getPartitionCount())
                 .mapToObj(partition -> feed.readPartition(partition, cursor.getExpectedCount(partition)))
@@ -65,22 +71,23 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
         return requestPage(partition, skipCount, false).thenCompose(page -> {
             long consumedCount = cursor.getConsumedCount(partition, page.history);
             return consumedCount == skipCount
-                    ? skipExpiredOutcomes(page, skipCount, 0)
+                    ? skipExpiredOutcomes(page, skipCount, 0, false)
                     : readPartition(partition, consumedCount);
         });
     }
 
     /** An empty page means the end of the feed, so this reads on while a page has only expired outcomes. */
     private CompletableFuture<PartitionPage> skipExpiredOutcomes(
-            PartitionPage page, long skipCount, long earlierExpiredCount) {
+            PartitionPage page, long skipCount, long earlierExpiredCount, boolean hasErasedDecision) {
         if (!page.outcomes.isEmpty() || page.expiredCounts[0] == 0) {
-            return CompletableFuture.completedFuture(page.addExpiredCount(earlierExpiredCount));
+            return CompletableFuture.completedFuture(page.prependGap(earlierExpiredCount, hasErasedDecision));
         }
         long expiredCount = earlierExpiredCount + page.expiredCounts[0];
         return requestPage(page.partition, skipCount + expiredCount, true)
                 .thenCompose(next -> cursor.getConsumedCount(page.partition, next.history) == skipCount
                                 && next.history.timelines().equals(page.history.timelines())
-                        ? skipExpiredOutcomes(next, skipCount, expiredCount)
+                        ? skipExpiredOutcomes(
+                                next, skipCount, expiredCount, hasErasedDecision || page.passesErasedDecision)
                         : readPartition(page.partition, skipCount));
     }
 
@@ -105,7 +112,8 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
                 element -> DecisionCalls.readOwnOutcome(call.cluster(), stream, true, element, partition));
         long[] expiredCounts = new long[outcomes.size() + 1];
         FeedHistory history = FeedHistory.read(answer, cursor.clusterId(), expiredCounts);
-        return new PartitionPage(partition, outcomes, history, expiredCounts);
+        return new PartitionPage(
+                partition, outcomes, history, expiredCounts, answer.hasRemaining() && answer.readBoolean());
     }
 
     /** Takes the oldest outcomes first. A partition that failed is skipped, unless the page would seem to be the end. */
@@ -134,6 +142,12 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
             long takenCount = addedCounts.getOrDefault(page.partition, 0L);
             expiredCount += page.expiredCounts[(int) takenCount];
             addedCounts.put(page.partition, takenCount + page.expiredCounts[(int) takenCount]);
+        }
+        if (!options.skipErased() && pages.stream().anyMatch(PartitionPage::passesErasedDecision)) {
+            throw new VelocityException(
+                    ErrorCode.OUTCOMES_EXPIRED,
+                    "the key of an unread decision has been erased, and an approval may be unpaid; reconcile it, and then read with"
+                            + " skip_erased (--skip-erased, ReadOptions.withErasedSkipped)");
         }
         if (expiredCount > 0 && !options.skipExpired()) {
             throw new VelocityException(

@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param outcomes in order per partition; empty only if the cursor has reached the end of every partition
  * @param cursor continues after {@code outcomes}; store it once they are processed
- * @param expiredCount how many outcomes of guarded appends {@code cursor} has passed because they expired unread; 0 after
+ * @param expiredCount how many outcomes {@code cursor} has passed because they expired or were erased unread; 0 after
  *     an earlier cursor, unless the read had {@link ReadOptions#withExpiredSkipped}
  */
 public record OutcomePage(List<DecisionResult> outcomes, String cursor, long expiredCount) {

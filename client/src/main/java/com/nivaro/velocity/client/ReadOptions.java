@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     see {@link ReadResult#missingSources}
  * @param skipExpired whether a page of the outcome feed may pass outcomes that have expired since the cursor; see {@link
  *     OutcomePage#expiredCount}
+ * @param skipErased whether it may also pass erased decisions; see {@link #withErasedSkipped}
  */
 public record ReadOptions(
         long maxStalenessMillis,
@@ -29,7 +30,8 @@ public record ReadOptions(
         @Nullable Duration timeout,
         int pinnedNodeId,
         boolean allowPartial,
-        boolean skipExpired)
+        boolean skipExpired,
+        boolean skipErased)
         implements ReadConstraints {
     public static final ReadOptions DEFAULTS = new ReadOptions(0, null, false, null, NodeAddress.NO_NODE);
 
@@ -56,6 +58,18 @@ public record ReadOptions(
         this(maxStalenessMillis, minPosition, listSources, timeout, pinnedNodeId, allowPartial, false);
     }
 
+    /** Creates options that pass no erased decision. */
+    public ReadOptions(
+            long maxStalenessMillis,
+            @Nullable Token minPosition,
+            boolean listSources,
+            @Nullable Duration timeout,
+            int pinnedNodeId,
+            boolean allowPartial,
+            boolean skipExpired) {
+        this(maxStalenessMillis, minPosition, listSources, timeout, pinnedNodeId, allowPartial, skipExpired, false);
+    }
+
     /** Creates options that need every source. */
     public ReadOptions(
             long maxStalenessMillis,
@@ -71,37 +85,54 @@ public record ReadOptions(
     }
 
     public ReadOptions withMaxStalenessMillis(long millis) {
-        return new ReadOptions(millis, minPosition, listSources, timeout, pinnedNodeId, allowPartial, skipExpired);
+        return new ReadOptions(
+                millis, minPosition, listSources, timeout, pinnedNodeId, allowPartial, skipExpired, skipErased);
     }
 
     /** Adds {@code token} to the minimum positions that are already set. */
     public ReadOptions withMinPosition(Token token) {
         Token merged = minPosition == null ? token : minPosition.merge(token);
         return new ReadOptions(
-                maxStalenessMillis, merged, listSources, timeout, pinnedNodeId, allowPartial, skipExpired);
+                maxStalenessMillis, merged, listSources, timeout, pinnedNodeId, allowPartial, skipExpired, skipErased);
     }
 
     public ReadOptions withSources() {
-        return new ReadOptions(maxStalenessMillis, minPosition, true, timeout, pinnedNodeId, allowPartial, skipExpired);
+        return new ReadOptions(
+                maxStalenessMillis, minPosition, true, timeout, pinnedNodeId, allowPartial, skipExpired, skipErased);
     }
 
     public ReadOptions withTimeout(Duration requestTimeout) {
         return new ReadOptions(
-                maxStalenessMillis, minPosition, listSources, requestTimeout, pinnedNodeId, allowPartial, skipExpired);
+                maxStalenessMillis,
+                minPosition,
+                listSources,
+                requestTimeout,
+                pinnedNodeId,
+                allowPartial,
+                skipExpired,
+                skipErased);
     }
 
     public ReadOptions withPinnedNode(int nodeId) {
         return new ReadOptions(
-                maxStalenessMillis, minPosition, listSources, timeout, nodeId, allowPartial, skipExpired);
+                maxStalenessMillis, minPosition, listSources, timeout, nodeId, allowPartial, skipExpired, skipErased);
     }
 
     /** Accepts an answer for a secondary key that names {@linkplain ReadResult#missingSources missing sources}. */
     public ReadOptions withPartialAllowed() {
-        return new ReadOptions(maxStalenessMillis, minPosition, listSources, timeout, pinnedNodeId, true, skipExpired);
+        return new ReadOptions(
+                maxStalenessMillis, minPosition, listSources, timeout, pinnedNodeId, true, skipExpired, skipErased);
     }
 
     /** Accepts a page of the outcome feed that passes {@linkplain OutcomePage#expiredCount expired outcomes}. */
     public ReadOptions withExpiredSkipped() {
-        return new ReadOptions(maxStalenessMillis, minPosition, listSources, timeout, pinnedNodeId, allowPartial, true);
+        return new ReadOptions(
+                maxStalenessMillis, minPosition, listSources, timeout, pinnedNodeId, allowPartial, true, skipErased);
+    }
+
+    /** Like {@link #withExpiredSkipped}, and also passes the decisions on events and keys that were erased unread. */
+    public ReadOptions withErasedSkipped() {
+        return new ReadOptions(
+                maxStalenessMillis, minPosition, listSources, timeout, pinnedNodeId, allowPartial, true, true);
     }
 }

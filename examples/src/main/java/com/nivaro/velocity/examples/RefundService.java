@@ -74,8 +74,8 @@ public final class RefundService {
         }
     }
 
-    // Only the outcomes of guarded appends expire, so skipping them omits no payout. An erasure also removes those of
-    // refunds, so run this service until it has paid them before you erase a card.
+    // Only the outcomes of guarded appends expire, so skipping them omits no payout. A refund whose card is
+    // erased before it is read fails this call, until an operator has reconciled it.
     private OutcomePage readPage(@Nullable String cursor) {
         return client.readOutcomes(
                 STREAM, cursor, VelocityClient.DEFAULT_OUTCOME_PAGE_SIZE, ReadOptions.DEFAULTS.withExpiredSkipped());

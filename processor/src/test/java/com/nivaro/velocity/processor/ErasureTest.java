@@ -15,6 +15,7 @@ import com.nivaro.velocity.processor.request.PreparedWrite;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FeedHistory;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -22,10 +23,12 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.AggregateValues;
 import com.nivaro.velocity.protocol.frame.ErasureAnswer;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.RequestFlags;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -156,6 +159,21 @@ class ErasureTest {
     }
 
     @Test
+    void endsAFeedPageBeforeAnErasedRefundAndMarksTheOneThatPassesIt() {
+        replica.executeWrite(
+                FrameType.DECIDE, REQUESTS.encodeDecision("refund", "last", ERASED_CARD, "e2", Map.of()), TIME);
+        eraseCard();
+
+        int firstKeptIndex = CHARGE_COUNT + 1;
+        assertThat(describeFeedPage(0, CHARGE_COUNT)).isEqualTo("0 outcomes, 100 passed");
+        assertThat(describeFeedPage(0, 256)).isEqualTo("101 outcomes, 101 passed, marked");
+        assertThat(describeFeedPage(firstKeptIndex, 256)).isEqualTo("101 outcomes, 0 passed");
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(describeFeedPage(2 * firstKeptIndex, 256)).isEqualTo("0 outcomes, 1 passed, marked");
+        }
+    }
+
+    @Test
     void leavesTheKeyOutOfABackfill() {
         eraseCard();
 
@@ -192,6 +210,19 @@ class ErasureTest {
         deliverDeltas();
         replica.executeWrite(FrameType.ADD_TOMBSTONE, body, TIME);
         assertThat(replica.getState().getTombstones().listEntries()).hasSize(1);
+    }
+
+    private String describeFeedPage(int skipCount, int limit) {
+        byte[] query = new ByteWriter()
+                .writeBytes(REQUESTS.encodeFeedRead(skipCount, limit))
+                .writeByte(RequestFlags.FEED_REPORTS_EXPIRY)
+                .toByteArray();
+        ByteReader page = replica.executeRead(FrameType.READ_OUTCOME_FEED, query, TIME);
+        int count = page.readList(outcome -> Answers.readOutcome(outcome, REQUESTS.getStream()))
+                .size();
+        long[] passedCounts = new long[count + 1];
+        FeedHistory.read(page, new UUID(1, 1), passedCounts);
+        return "%s outcomes, %s passed%s".formatted(count, passedCounts[count], page.hasRemaining() ? ", marked" : "");
     }
 
     private void eraseCard() {

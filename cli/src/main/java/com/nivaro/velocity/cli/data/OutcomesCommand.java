@@ -27,9 +27,13 @@ public final class OutcomesCommand extends ClientCommand {
     @Option(names = "--skip-expired", description = "Pass the outcomes that expired unread, and print their number.")
     private boolean skipsExpired;
 
+    @Option(names = "--skip-erased", description = "Also pass the decisions that were erased unread.")
+    private boolean skipsErased;
+
     @Override
     protected Output sendRequests(VelocityClient client) {
         ReadOptions options = skipsExpired ? ReadOptions.DEFAULTS.withExpiredSkipped() : ReadOptions.DEFAULTS;
-        return new Output(ResultJson.toJson(client.readOutcomes(stream, cursor, limit, options)));
+        return new Output(ResultJson.toJson(
+                client.readOutcomes(stream, cursor, limit, skipsErased ? options.withErasedSkipped() : options)));
     }
 }

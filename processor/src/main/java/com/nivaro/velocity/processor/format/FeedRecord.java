@@ -28,7 +28,7 @@ public final class FeedRecord {
 
     /** Returns the {@link OutcomeRecord}, or null if it has expired. */
     public static byte @Nullable [] findOutcome(String streamName, byte @Nullable [] value, long expiredTime) {
-        if (value == null || value.length == 0 || value[0] != EVENT_VERSION) {
+        if (value == null || !hasEvent(value)) {
             return value;
         }
         ByteReader reader = new ByteReader(value, 1, value.length - 1);
@@ -39,9 +39,11 @@ public final class FeedRecord {
 
     /** Returns the record key of the event whose guard has this feed record, or null for any other value. */
     static byte @Nullable [] findEventKey(byte[] value) {
-        return value.length > 0 && value[0] == EVENT_VERSION
-                ? new ByteReader(value, 1, value.length - 1).readSizedBytes()
-                : null;
+        return hasEvent(value) ? new ByteReader(value, 1, value.length - 1).readSizedBytes() : null;
+    }
+
+    public static boolean hasEvent(byte[] value) {
+        return value.length > 0 && value[0] == EVENT_VERSION;
     }
 
     static boolean isSpan(byte[] value) {

@@ -95,8 +95,16 @@ final class FeedRead implements PreparedRead {
                 ? Math.max(countExpiredInSpan(stored), expiredRanges.countExpired(skipCount, getExpiredTime()))
                 : 0;
 
+        boolean passesErasedDecision = false;
         for (long index = expiredCount; index < limit && isDecided(index) && pageBytes < maxPageBytes; index++) {
             byte[] outcome = findOutcome(stored[(int) index]);
+            if (outcome == null && isErasedDecision(stored[(int) index])) {
+                // The consumer first gets the earlier outcomes, and must then agree to pass this one.
+                if (!page.isEmpty()) {
+                    break;
+                }
+                passesErasedDecision = true;
+            }
             if (outcome == null && reportsExpiry && canHaveGaps()) {
                 expiredCount++;
                 continue;
@@ -110,7 +118,7 @@ final class FeedRead implements PreparedRead {
             pageBytes += outcome.length;
             expiredCounts.add(expiredCount);
         }
-        if (page.isEmpty() && expiredCount > 0) {
+        if (page.isEmpty() && expiredCount > 0 && !passesErasedDecision) {
             expiredRanges.addRange(skipCount, skipCount + expiredCount, getExpiredTime());
         }
         answer.writeList(page, OutcomeRecord::writeOutcome);
@@ -128,6 +136,9 @@ final class FeedRead implements PreparedRead {
                             components.progress().getOffset(),
                             components.feed().getCount(streamId)),
                     FeedHistory.Epoch::write);
+        }
+        if (listsEpochs && passesErasedDecision) {
+            answer.writeBoolean(true);
         }
     }
 
@@ -162,6 +173,14 @@ final class FeedRead implements PreparedRead {
                 && components.windows().getRules().isActive()
                 && OutcomeRecord.computeMaxEventTime(value) <= getExpiredTime();
         return hasExpired ? null : FeedRecord.findOutcome(getStream().name(), value, getExpiredTime());
+    }
+
+    /** Returns whether a feed record is of an erased decision on an event or a key, whose outcome would never have expired. */
+    private boolean isErasedDecision(byte @Nullable [] value) {
+        return value != null
+                && components.erasures().getTombstones().hidesOutcome(value)
+                && OutcomeRecord.computeMaxEventTime(value) == Long.MAX_VALUE
+                && !FeedRecord.hasEvent(value);
     }
 
     private int getSpanLevel(int keyIndex) {

@@ -114,6 +114,7 @@ record RequestTarget(List<String> segments, Map<String, List<String>> parameters
                 NodeAddress.NO_NODE,
                 getBoolean("allow_partial"),
                 getBoolean("skip_expired"));
+        options = getBoolean("skip_erased") ? options.withErasedSkipped() : options;
         for (Token token : listMinPositions()) {
             options = options.withMinPosition(token);
         }

@@ -22,7 +22,10 @@ enum Route {
     READ_STATE(HttpMethod.GET, "/v1/streams/*/keys/*/*/state", "min_position max_staleness_ms"),
     DECIDE(HttpMethod.POST, "/v1/streams/*/decisions/*", "min_position"),
     FIND_OUTCOME(HttpMethod.GET, "/v1/streams/*/decisions/*/outcomes/*", "min_position max_staleness_ms"),
-    READ_OUTCOMES(HttpMethod.GET, "/v1/streams/*/outcomes", "after limit skip_expired min_position max_staleness_ms"),
+    READ_OUTCOMES(
+            HttpMethod.GET,
+            "/v1/streams/*/outcomes",
+            "after limit skip_expired skip_erased min_position max_staleness_ms"),
     STATUS(HttpMethod.GET, "/v1/status", ""),
     METRICS(HttpMethod.GET, "/metrics", ""),
     LIST_STREAMS(HttpMethod.GET, "/v1/streams", ""),

@@ -258,6 +258,10 @@ paths:
           in: query
           description: Without it, a page that would take `after` past expired or erased outcomes is an `outcomes_expired`.
           schema: {type: boolean, default: false}
+        - name: skip_erased
+          in: query
+          description: Like `skip_expired`, and also passes the erased decisions on events and keys.
+          schema: {type: boolean, default: false}
         - $ref: "#/components/parameters/timeout_ms"
         - $ref: "#/components/parameters/min_position"
         - $ref: "#/components/parameters/max_staleness_ms"

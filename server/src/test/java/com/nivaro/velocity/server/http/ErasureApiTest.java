@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -107,6 +108,9 @@ class ErasureApiTest {
                     .isZero();
             assertThatThrownBy(() -> client.readOutcomes(STREAM, cursor))
                     .hasFieldOrPropertyWithValue("code", ErrorCode.OUTCOMES_EXPIRED);
+            ReadOptions skipping = ReadOptions.DEFAULTS.withExpiredSkipped();
+            assertThatThrownBy(() -> readFeed(client, cursor, skipping)).hasMessageContaining("skip_erased");
+            assertThat(readFeed(client, cursor, skipping.withErasedSkipped())).hasSize(MERCHANTS.size() + 1);
             client.checkpoint();
         }
         cluster.stopAllNodes();
@@ -189,13 +193,21 @@ class ErasureApiTest {
         assertThat(client.read(STREAM, "merchant", "m1").aggregates().getLong("refunded"))
                 .isEqualTo(2);
 
-        OutcomePage feed = client.readOutcomes(STREAM, null);
-        assertThat(feed.outcomes())
+        assertThat(readFeed(client, null, ReadOptions.DEFAULTS.withErasedSkipped()))
                 .hasSize(MERCHANTS.size() + 1)
                 .extracting(DecisionResult::eventId)
                 .allMatch(id -> id.startsWith("550-"));
-        assertThat(feed.expiredCount()).isEqualTo(MERCHANTS.size() + 1);
         assertThat(readHistory(client)).contains("550-m1", "r550").doesNotContain("411-m1", "r411");
+    }
+
+    private static List<DecisionResult> readFeed(VelocityClient client, String cursor, ReadOptions options) {
+        List<DecisionResult> outcomes = new ArrayList<>();
+        for (OutcomePage page = client.readOutcomes(STREAM, cursor, 100, options);
+                !page.outcomes().isEmpty();
+                page = client.readOutcomes(STREAM, page.cursor(), 100, options)) {
+            outcomes.addAll(page.outcomes());
+        }
+        return outcomes;
     }
 
     private static String readHistory(VelocityClient client) {
