@@ -136,7 +136,12 @@ public final class PackedText {
 
     /** Returns whether the next text is a UUID, without advancing. */
     public static boolean isUuidNext(ByteReader reader) {
-        return reader.hasRemaining() && reader.getArray()[reader.getOffset()] == (UUID_BYTES << KIND_BITS | KIND_UUID);
+        return reader.hasRemaining() && isUuid(reader.getArray(), reader.getOffset());
+    }
+
+    /** Returns whether the text at {@code offset} is a UUID, whose 16 bytes then follow that offset. */
+    public static boolean isUuid(byte[] array, int offset) {
+        return array[offset] == (UUID_BYTES << KIND_BITS | KIND_UUID);
     }
 
     /** Returns the end of the text that starts at {@code offset}. */

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.aggregate;
 
+import com.nivaro.velocity.processor.window.TextWords;
 import com.nivaro.velocity.processor.definition.AggregateDefinition;
 import com.nivaro.velocity.processor.definition.AggregateFunction;
 import com.nivaro.velocity.processor.definition.EventFilter;
@@ -180,14 +181,14 @@ public record Column(
         }
     }
 
-    AggregateTable createTable(boolean acceptsBackfill) {
+    AggregateTable createTable(boolean acceptsBackfill, TextWords textWords) {
         return switch (function) {
             case COUNT, SUM, AVG, STDDEV -> new SumTable(window, field == null);
             case MIN, MAX -> new ExtremumTable(window, function == AggregateFunction.MAX);
             case COUNT_DISTINCT ->
                 cap <= HashedDistinctTable.MAX_CAP
-                        ? new HashedDistinctTable(window, cap)
-                        : new DistinctTable(window, cap);
+                        ? new HashedDistinctTable(window, cap, textWords)
+                        : new DistinctTable(window, cap, textWords);
             case FIRST, LAST ->
                 new FirstLastTable(window, function == AggregateFunction.LAST, isText(), acceptsBackfill);
         };

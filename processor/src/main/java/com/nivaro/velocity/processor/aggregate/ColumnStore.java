@@ -6,6 +6,7 @@ import com.nivaro.velocity.processor.window.AggregateTable;
 import com.nivaro.velocity.processor.window.EntryCursor;
 import com.nivaro.velocity.processor.window.FirstLastTable;
 import com.nivaro.velocity.processor.window.TableClock;
+import com.nivaro.velocity.processor.window.TextWords;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.processor.window.WindowKey;
 import com.nivaro.velocity.processor.window.WindowStore;
@@ -112,22 +113,24 @@ public final class ColumnStore implements AutoCloseable {
     /**
      * Creates the columns that a key begins with.
      *
-     * @param prefersRecords whether short exact windows join the records, if the key has any. That saves a table per window,
-     *     but changes the stored format, so it needs feature level 3.
+     * @param beganWithLocalKey whether the stream did, and so has the stored format of feature level 3. Its UUIDs then need no
+     *     hash, and the short exact windows of a primary or local key join its records, if it has any. A secondary key such as a
+     *     merchant often has more events than a record holds, and so keeps its running totals.
      */
     public static ColumnStore createEmpty(
-            KeyDefinition key, Collection<Column> requiredColumns, boolean prefersRecords, long hashSeed) {
+            KeyDefinition key, Collection<Column> requiredColumns, boolean beganWithLocalKey, long hashSeed) {
         List<Column> columns = requiredColumns.stream()
                 .distinct()
                 .sorted(Comparator.comparingLong(ColumnStore::getReplayedMillis))
                 .toList();
-        int replayedCount = prefersRecords && !columns.stream().allMatch(Column::isReplayed)
-                ? 0
-                : (int) columns.stream().filter(Column::isReplayed).count();
+        int replayedCount =
+                beganWithLocalKey && !key.isSecondary() && !columns.stream().allMatch(Column::isReplayed)
+                        ? 0
+                        : (int) columns.stream().filter(Column::isReplayed).count();
         WindowStore store = new WindowStore(groupByWindow(columns.subList(0, replayedCount)), hashSeed);
         // The keys with one prefix are in one partition only if they are local.
         RecordStore records =
-                new RecordStore(store, key.isLocal() ? key.fields().size() - 1 : 0);
+                new RecordStore(store, key.isLocal() ? key.fields().size() - 1 : 0, new TextWords(beganWithLocalKey));
 
         return new ColumnStore(
                 columns,

@@ -550,7 +550,7 @@ public final class PartitionWindows implements AutoCloseable {
         if (key.index() == layoutIds.size()) {
             layoutIds.add(layouts.size());
             columns = entry.isInitial()
-                    ? ColumnStore.createEmpty(key, required, prefersRecords(next, key), hashSeed)
+                    ? ColumnStore.createEmpty(key, required, beganWithLocalKey(next, key.streamId()), hashSeed)
                     : ColumnStore.createEmpty(key, List.of(), false, hashSeed)
                             .createSuccessor(required, List.of(), countSources(key));
         } else {
@@ -568,16 +568,9 @@ public final class PartitionWindows implements AutoCloseable {
         return schema.getStreams().get(entry.streamId()).keys().get(entry.keyIndex());
     }
 
-    /**
-     * A stream that began with a local key is of feature level 3. A secondary key such as a merchant often has more events
-     * than a record holds, and so keeps its running totals.
-     */
-    private static boolean prefersRecords(Schema schema, KeyDefinition key) {
-        return !key.isSecondary()
-                && schema.getHistory().entries().stream()
-                        .anyMatch(entry -> entry.streamId() == key.streamId()
-                                && entry.isInitial()
-                                && getKey(schema, entry).isLocal());
+    private static boolean beganWithLocalKey(Schema schema, int streamId) {
+        return schema.getHistory().entries().stream()
+                .anyMatch(entry -> entry.streamId() == streamId && entry.isInitial() && getKey(schema, entry).isLocal());
     }
 
     private int countSources(KeyDefinition key) {

@@ -3,6 +3,7 @@ package com.nivaro.velocity.processor.aggregate;
 import com.nivaro.velocity.processor.definition.AggregateFunction;
 import com.nivaro.velocity.processor.window.AggregateTable;
 import com.nivaro.velocity.processor.window.EventTimes;
+import com.nivaro.velocity.processor.window.TextWords;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.processor.window.record.DistinctSection;
 import com.nivaro.velocity.processor.window.record.ExtremumSection;
@@ -40,15 +41,17 @@ final class SectionPlanner {
             Comparator.comparingLong(column -> column.window().getTypicalLengthMillis());
 
     private final boolean isAdded;
+    private final TextWords textWords;
     private final Map<Column.Condition, EventTimes> timesByCondition = new HashMap<>();
 
-    private SectionPlanner(boolean isAdded) {
+    private SectionPlanner(boolean isAdded, TextWords textWords) {
+        this.textWords = textWords;
         this.isAdded = isAdded;
     }
 
     /** Returns the state of each of {@code columns}. They accept a backfill if {@code isAdded}. */
     static List<RecordColumn> addColumns(List<Column> columns, boolean isAdded, RecordStore records) {
-        SectionPlanner planner = new SectionPlanner(isAdded);
+        SectionPlanner planner = new SectionPlanner(isAdded, records.getTextWords());
         Map<Column, RecordColumn> stateByColumn = new HashMap<>();
         List<Section> sections = new ArrayList<>();
         for (List<Cell> cells : planner.groupCells(planner.listCells(columns))) {
@@ -76,7 +79,7 @@ final class SectionPlanner {
     }
 
     private AggregateTable createTable(Column column) {
-        AggregateTable table = column.createTable(isAdded);
+        AggregateTable table = column.createTable(isAdded, textWords);
         if (!isAdded) {
             table.getClock()
                     .shareEventTimes(timesByCondition.computeIfAbsent(column.condition(), _ -> new EventTimes()));
@@ -137,7 +140,7 @@ final class SectionPlanner {
             return new FirstLastSection(id, column.window(), isLast, isAdded, sumWidths(cells));
         }
         return column.function() == AggregateFunction.COUNT_DISTINCT
-                ? new DistinctSection(id, column.window(), column.cap(), column.isText())
+                ? new DistinctSection(id, column.window(), column.cap(), column.isText(), textWords)
                 : new ExtremumSection(id, column.window(), column.function() == AggregateFunction.MAX);
     }
 

@@ -17,14 +17,15 @@ public final class DistinctTable extends AggregateTable {
     private final int cap;
     private final TreeTable indexes;
     private final SortedEntries index;
-    private final TextWords textWords = new TextWords();
+    private final TextWords textWords;
     private final long[] indexEntry = new long[3];
     private final long[] searchEntry = new long[3];
     private final long[] entryCount = new long[2];
     private boolean isIndexOpen;
 
-    public DistinctTable(TimeWindow window, int cap) {
+    public DistinctTable(TimeWindow window, int cap, TextWords textWords) {
         super(window, new SortedEntries.Layout(3, 3, false));
+        this.textWords = textWords;
         this.cap = cap;
         indexes = new TreeTable(new SortedEntries.Layout(3, 2, false), window, allocator, blocks, _ -> {});
         index = indexes.getEntries();

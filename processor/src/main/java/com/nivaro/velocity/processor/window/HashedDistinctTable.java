@@ -23,7 +23,7 @@ public final class HashedDistinctTable extends AggregateTable {
     public static final int MAX_CAP = 1400;
 
     private final int maxEntryCount;
-    private final TextWords textWords = new TextWords();
+    private final TextWords textWords;
 
     /** The earliest entry that {@link #selectLatestEntries} has kept, or less than every entry. */
     private final long[] minEntry = new long[ENTRY_LONGS];
@@ -35,8 +35,9 @@ public final class HashedDistinctTable extends AggregateTable {
     /** Null until the first addition, because most tables stay empty. */
     private @Nullable DeferredEntries deferred;
 
-    public HashedDistinctTable(TimeWindow window, int cap) {
+    public HashedDistinctTable(TimeWindow window, int cap, TextWords textWords) {
         super(window, new SortedEntries.Layout(ENTRY_LONGS, 1, false));
+        this.textWords = textWords;
         maxEntryCount = cap + 1;
     }
 

@@ -9,6 +9,7 @@ import com.nivaro.velocity.processor.window.DistinctTable;
 import com.nivaro.velocity.processor.window.EntryCursor;
 import com.nivaro.velocity.processor.window.EntryRange;
 import com.nivaro.velocity.processor.window.FirstLastTable;
+import com.nivaro.velocity.processor.window.TextWords;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.processor.window.WindowKey;
 import com.nivaro.velocity.processor.window.WindowStore;
@@ -229,14 +230,15 @@ class RecordStorePropertyTest {
             this.random = random;
             isAdded = random.nextBoolean();
             extremeValueInterval = pick(random, List.of(100, 3000, 1_000_000));
+            var textWords = new TextWords(/* keepsUuids= */ true);
             expectedTables = columns.stream()
                     .map(column -> column.cap() > 0
-                            ? new DistinctTable(column.window(), column.cap())
-                            : column.createTable(isAdded))
+                            ? new DistinctTable(column.window(), column.cap(), textWords)
+                            : column.createTable(isAdded, textWords))
                     .toList();
             expectedStore = new WindowStore(List.of(), expectedTables, 1);
             store = new WindowStore(List.of(), 1);
-            records = new RecordStore(store, random.nextInt(2));
+            records = new RecordStore(store, random.nextInt(2), textWords);
             store.attachRecords(records);
             states = SectionPlanner.addColumns(columns, isAdded, records);
             store.retainColumns(

@@ -161,7 +161,7 @@ class AggregateTablePropertyTest {
             case SUM, COUNT -> new SumTable(window, function == Function.COUNT);
             case MIN, MAX -> new ExtremumTable(window, function == Function.MAX);
             case FIRST, LAST -> new FirstLastTable(window, function == Function.LAST, true, false);
-            case DISTINCT -> new DistinctTable(window, CAP);
+            case DISTINCT -> new DistinctTable(window, CAP, new TextWords(/* keepsUuids= */ false));
         };
     }
 

@@ -16,12 +16,13 @@ public final class DistinctSection extends Section {
 
     private final int cap;
     private final boolean isText;
-    private final TextWords textWords = new TextWords();
+    private final TextWords textWords;
 
-    public DistinctSection(int id, TimeWindow window, int cap, boolean isText) {
+    public DistinctSection(int id, TimeWindow window, int cap, boolean isText, TextWords textWords) {
         super(id, window, getBucketUnitMillis(window), 2, MAX_ROW_COUNT);
         this.cap = cap;
         this.isText = isText;
+        this.textWords = textWords;
     }
 
     @Override

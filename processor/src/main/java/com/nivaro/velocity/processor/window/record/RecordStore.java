@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.window.record;
 
+import com.nivaro.velocity.processor.window.TextWords;
 import com.nivaro.velocity.processor.window.AggregateTable;
 import com.nivaro.velocity.processor.window.EntryCursor;
 import com.nivaro.velocity.processor.window.KeyRecords;
@@ -31,6 +32,7 @@ public final class RecordStore implements KeyRecords {
     final Prefetcher prefetcher;
     final ByteWriter buffer = new ByteWriter();
 
+    private final TextWords textWords;
     private final RecordSweeper sweeper;
     private final int[] spilledHashes = new int[WindowStore.MAX_PREFETCH_COUNT];
     private final WindowKey visitedKey = new WindowKey();
@@ -46,13 +48,19 @@ public final class RecordStore implements KeyRecords {
     private boolean hasDamagedKey;
 
     /** The first {@code prefixFieldCount} fields of a key are stored once for all keys that have them. */
-    public RecordStore(WindowStore windowStore, int prefixFieldCount) {
+    public RecordStore(WindowStore windowStore, int prefixFieldCount, TextWords textWords) {
+        this.textWords = textWords;
         this.windowStore = windowStore;
         prefetcher = windowStore.getPrefetcher();
         table = new RecordTable(windowStore, prefixFieldCount);
         record = new OpenRecord(table);
         rows = new Rows(record);
         sweeper = new RecordSweeper(this, table, prefetcher);
+    }
+
+    /** Returns the encoder of distinct texts for all sections and their tables. */
+    public TextWords getTextWords() {
+        return textWords;
     }
 
     /** Returns the id of the next section. */
