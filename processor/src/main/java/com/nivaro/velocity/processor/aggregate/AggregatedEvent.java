@@ -8,6 +8,7 @@ import com.nivaro.velocity.processor.expression.Member;
 import com.nivaro.velocity.processor.expression.MemberValues;
 import com.nivaro.velocity.processor.format.FieldValues;
 import com.nivaro.velocity.processor.format.RecordKeys;
+import com.nivaro.velocity.processor.window.record.EventOperands;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -67,6 +68,15 @@ public final class AggregatedEvent implements MemberValues {
     /** They lack the primary key. */
     FieldValues getFields() {
         return values;
+    }
+
+    /** Like {@link FieldValues#findTextRange}, also for the primary key. */
+    @SuppressWarnings("ReferenceEquality")
+    long findTextRange(int fieldId) {
+        if (fieldId != primaryKeyId) {
+            return values.findTextRange(fieldId);
+        }
+        return identityArray == values.getArray() ? EventOperands.encodeRange(keyOffset, keyLength) : -1;
     }
 
     long getTime() {

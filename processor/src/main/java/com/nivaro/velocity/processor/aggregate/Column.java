@@ -1,6 +1,5 @@
 package com.nivaro.velocity.processor.aggregate;
 
-import com.nivaro.velocity.processor.window.TextWords;
 import com.nivaro.velocity.processor.definition.AggregateDefinition;
 import com.nivaro.velocity.processor.definition.AggregateFunction;
 import com.nivaro.velocity.processor.definition.EventFilter;
@@ -14,6 +13,7 @@ import com.nivaro.velocity.processor.window.ExtremumTable;
 import com.nivaro.velocity.processor.window.FirstLastTable;
 import com.nivaro.velocity.processor.window.HashedDistinctTable;
 import com.nivaro.velocity.processor.window.SumTable;
+import com.nivaro.velocity.processor.window.TextWords;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import java.util.List;
 import java.util.Objects;
@@ -34,15 +34,7 @@ public record Column(
     public enum Term {
         OPERAND,
         SQUARE_LOW_WORD,
-        SQUARE_HIGH_WORD;
-
-        long computeValue(long operand) {
-            if (this == OPERAND) {
-                return operand;
-            }
-            long low = operand * operand;
-            return this == SQUARE_LOW_WORD ? low : Math.multiplyHigh(operand, operand) - (low >> 63);
-        }
+        SQUARE_HIGH_WORD
     }
 
     private static final long MAX_REPLAYED_MILLIS = TimeUnit.DAYS.toMillis(1);

@@ -1,6 +1,9 @@
 package com.nivaro.velocity.processor.aggregate;
 
 import com.nivaro.velocity.processor.aggregate.Column.Condition;
+import com.nivaro.velocity.processor.aggregate.OperandCompiler.Derivation;
+import com.nivaro.velocity.processor.aggregate.OperandCompiler.TextPlan;
+import com.nivaro.velocity.processor.format.FieldValues;
 import com.nivaro.velocity.processor.window.record.EventOperands;
 import com.nivaro.velocity.processor.window.record.RecordColumn;
 import com.nivaro.velocity.processor.window.record.RecordUpdate;
@@ -13,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one event contributes to the columns of one key name. Reusable.
@@ -27,15 +31,17 @@ final class Operands {
     /** The index of the value that counts add. The fields follow it. */
     private static final int ONE_INDEX = 0;
 
-    private static final int FIRST_NUMBER_INDEX = ONE_INDEX + 1;
+    static final int FIRST_NUMBER_INDEX = ONE_INDEX + 1;
 
-    /** A value that is a term of another one, or 0 if a condition fails. */
-    private record Derivation(int sourceIndex, Column.Term term, long conditionBit) {}
+    private final List<Condition> conditions;
 
-    private final ConditionSet conditions;
+    /** One bit per condition. */
+    private final long allConditionBits;
+
     private final Column.Field[] numberFields;
     private final Column.Field[] textFields;
-    private final Derivation[] derivations;
+    private final List<TextPlan> texts;
+    private final List<Derivation> derivations = new ArrayList<>();
 
     /** Its values are the 1 of counts, the numeric fields, the texts and the derivations. */
     private final EventOperands loaded;
@@ -48,94 +54,73 @@ final class Operands {
     private final boolean hasUnconditionalColumn;
     private final ByteWriter eventTexts = new ByteWriter();
 
-    /** The range of all texts in their array. */
-    private int textsStart;
-
-    private int textsEnd;
+    /** Null until the first event, because most instances get none. */
+    private OperandCompiler.@Nullable OperandCode code;
 
     Operands(List<Column> columns) {
-        List<Condition> distinctConditions = columns.stream()
+        conditions = columns.stream()
                 .map(Column::condition)
                 .filter(condition -> !condition.equals(Condition.ALWAYS))
                 .distinct()
                 .toList();
-        conditions = new ConditionSet(distinctConditions);
+        allConditionBits = conditions.isEmpty() ? 0 : -1L >>> (Long.SIZE - conditions.size());
         numberFields = listFields(columns, false);
         textFields = listFields(columns, true);
+        texts = Arrays.stream(textFields)
+                .map(field -> new TextPlan(
+                        field.id(),
+                        columns.stream()
+                                .anyMatch(column -> field.equals(column.field())
+                                        && !field.equals(column.condition().requiredField()))))
+                .toList();
         conditionBitByColumn = columns.stream()
-                .mapToInt(column -> distinctConditions.indexOf(column.condition()))
+                .mapToInt(column -> conditions.indexOf(column.condition()))
                 .mapToLong(index -> index < 0 ? 0 : 1L << index)
                 .toArray();
         hasUnconditionalColumn = Arrays.stream(conditionBitByColumn).anyMatch(bit -> bit == 0);
         valueIndexByColumn = columns.stream().mapToInt(this::findValueIndex).toArray();
-        List<Derivation> derived = new ArrayList<>();
         for (int index = 0; index < columns.size(); index++) {
             Column column = columns.get(index);
             long conditionBit = column.function().isInvertible() ? conditionBitByColumn[index] : 0;
             if (conditionBit != 0 || column.term() != Column.Term.OPERAND) {
                 var derivation = new Derivation(valueIndexByColumn[index], column.term(), conditionBit);
-                if (!derived.contains(derivation)) {
-                    derived.add(derivation);
+                if (!derivations.contains(derivation)) {
+                    derivations.add(derivation);
                 }
-                valueIndexByColumn[index] = getFirstDerivedIndex() + derived.indexOf(derivation);
+                valueIndexByColumn[index] = getFirstDerivedIndex() + derivations.indexOf(derivation);
             }
         }
-        derivations = derived.toArray(Derivation[]::new);
-        loaded = new EventOperands(getFirstDerivedIndex() + derivations.length);
+        loaded = new EventOperands(getFirstDerivedIndex() + derivations.size());
         loaded.values[ONE_INDEX] = 1;
     }
 
+    /** The texts can stay in the event's array. An absent one that no column reads has the range 0. */
     void loadEvent(AggregatedEvent event) {
-        long failedBits = conditions.isEmpty() ? 0 : conditions.computeFailedBits(event);
-        for (int index = 0; index < numberFields.length; index++) {
-            loaded.values[FIRST_NUMBER_INDEX + index] = event.getNumber(numberFields[index]);
-        }
-        if (textFields.length > 0) {
-            loadTexts(event);
-        }
-        deriveValues(failedBits);
+        FieldValues fields = event.getFields();
+        loaded.texts = fields.getArray();
+        loaded.failedConditionBits = getCode().loadEvent(loaded.values, 0, this, event, fields);
     }
 
     /** The input may be untrusted. The texts stay in its array. */
     void read(ByteReader input) {
-        long failedBits = conditions.isEmpty() ? 0 : input.readVarLong() ^ conditions.getAllBits();
+        long failedBits = allConditionBits == 0 ? 0 : input.readVarLong() ^ allConditionBits;
         for (int index = 0; index < numberFields.length; index++) {
             loaded.values[FIRST_NUMBER_INDEX + index] = input.readSignedVarLong();
         }
         if (textFields.length > 0) {
             readTexts(input);
         }
-        deriveValues(failedBits);
+        loaded.failedConditionBits = failedBits;
+        getCode().deriveValues(loaded.values, failedBits);
     }
 
     void write(ByteWriter writer) {
-        if (!conditions.isEmpty()) {
-            writer.writeVarLong(loaded.failedConditionBits ^ conditions.getAllBits());
-        }
-        for (int index = 0; index < numberFields.length; index++) {
-            writer.writeSignedVarLong(loaded.values[FIRST_NUMBER_INDEX + index]);
-        }
-        if (textFields.length > 0) {
-            writer.writeBytes(loaded.texts, textsStart, textsEnd - textsStart);
-        }
+        writeMerged(null, writer);
     }
 
-    /** Like {@link #write}, for a key of one of the {@link MergedInputs}. */
-    void writeMerged(MergedInputs input, ByteWriter writer) {
-        if (!conditions.isEmpty()) {
-            writer.writeVarLong(loaded.failedConditionBits ^ conditions.getAllBits());
-        }
-        for (int index = 0; index < numberFields.length; index++) {
-            if (!numberFields[index].isTime() && input.claimField(numberFields[index].id())) {
-                writer.writeSignedVarLong(loaded.values[FIRST_NUMBER_INDEX + index]);
-            }
-        }
-        for (int index = 0; index < textFields.length; index++) {
-            if (input.claimField(textFields[index].id())) {
-                long range = loaded.values[FIRST_NUMBER_INDEX + numberFields.length + index];
-                writer.writeBytes(loaded.texts, EventOperands.getOffset(range), EventOperands.getLength(range));
-            }
-        }
+    /** Like {@link #write}, for a key of one of the {@link MergedInputs} unless {@code input} is null. */
+    void writeMerged(@Nullable MergedInputs input, ByteWriter writer) {
+        getCode().writeFields(loaded.values, loaded.failedConditionBits, writer, input, loaded.texts);
     }
 
     /** Turns the output of {@link #writeMerged} for an event at {@code time} into that of {@link #write}. */
@@ -165,7 +150,7 @@ final class Operands {
     }
 
     boolean isInAnyColumn() {
-        return hasUnconditionalColumn || loaded.failedConditionBits != conditions.getAllBits();
+        return hasUnconditionalColumn || loaded.failedConditionBits != allConditionBits;
     }
 
     boolean isInColumn(int column) {
@@ -182,7 +167,18 @@ final class Operands {
         state.section().stageValue(state.cell(), state.kind(), loaded, valueIndexByColumn[column]);
     }
 
-    private void loadTexts(AggregatedEvent event) {
+    // The steps that the generated code calls.
+
+    boolean evaluateCondition(int index, AggregatedEvent event) {
+        return conditions.get(index).matches(event);
+    }
+
+    long evaluateNumber(int index, AggregatedEvent event) {
+        return event.getNumber(numberFields[index]);
+    }
+
+    /** Gathers the texts of an event that has them in several arrays. */
+    void copyTexts(AggregatedEvent event) {
         eventTexts.clear();
         for (int index = 0; index < textFields.length; index++) {
             int offset = eventTexts.getSize();
@@ -194,13 +190,10 @@ final class Operands {
             setText(index, offset, eventTexts.getSize() - offset);
         }
         loaded.texts = eventTexts.getArray();
-        textsStart = 0;
-        textsEnd = eventTexts.getSize();
     }
 
     private void readTexts(ByteReader input) {
         loaded.texts = input.getArray();
-        textsStart = input.getOffset();
         for (int index = 0; index < textFields.length; index++) {
             int offset = input.getOffset();
             PackedText.validate(input);
@@ -210,22 +203,17 @@ final class Operands {
             }
             setText(index, offset, length);
         }
-        textsEnd = input.getOffset();
     }
 
     private void setText(int index, int offset, int length) {
         loaded.values[FIRST_NUMBER_INDEX + numberFields.length + index] = EventOperands.encodeRange(offset, length);
     }
 
-    private void deriveValues(long failedBits) {
-        loaded.failedConditionBits = failedBits;
-        long[] values = loaded.values;
-        int index = values.length - derivations.length;
-        for (Derivation derivation : derivations) {
-            values[index++] = (failedBits & derivation.conditionBit) == 0
-                    ? derivation.term.computeValue(values[derivation.sourceIndex])
-                    : 0;
+    private OperandCompiler.OperandCode getCode() {
+        if (code == null) {
+            code = OperandCompiler.compileOperands(conditions, List.of(numberFields), texts, derivations);
         }
+        return code;
     }
 
     private int getFirstDerivedIndex() {

@@ -23,7 +23,7 @@ public final class GeneratedClass {
         this.builder = builder;
     }
 
-    /** Implements a method of the interface. */
+    /** Implements a method of the superclass. */
     public void implementMethod(String methodName, Consumer<Routine> body) {
         Method method = Routine.findMethod(type, methodName);
         MethodTypeDesc signature = Routine.describeSignature(method.getReturnType(), method.getParameterTypes());

@@ -8,7 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.function.BiConsumer;
 
 /**
- * The stateless implementations of one interface, each of which a plan determines. Equal plans share an instance, so all
+ * The stateless subclasses of one abstract class, each of which a plan determines. Equal plans share an instance, so all
  * replicas of a node run the same compiled code. Thread-safe.
  *
  * @param <P> an immutable value
@@ -40,14 +40,13 @@ public final class GeneratedClasses<P, T> {
     private T generateInstance(P plan) {
         ClassDesc name = ClassDesc.of(type.getName() + "$Generated");
         byte[] bytes = ClassFile.of().build(name, builder -> {
-            builder.withFlags(ClassFile.ACC_PUBLIC | ClassFile.ACC_FINAL)
-                    .withInterfaceSymbols(Routine.describeClass(type));
+            builder.withFlags(ClassFile.ACC_PUBLIC | ClassFile.ACC_FINAL).withSuperclass(Routine.describeClass(type));
             builder.withMethodBody(
                     ConstantDescs.INIT_NAME,
                     ConstantDescs.MTD_void,
                     ClassFile.ACC_PUBLIC,
                     code -> code.aload(0)
-                            .invokespecial(ConstantDescs.CD_Object, ConstantDescs.INIT_NAME, ConstantDescs.MTD_void)
+                            .invokespecial(Routine.describeClass(type), ConstantDescs.INIT_NAME, ConstantDescs.MTD_void)
                             .return_());
             generator.accept(plan, new GeneratedClass(name, type, builder));
         });

@@ -78,6 +78,11 @@ public final class Expression {
         return tests == null ? List.of() : List.of(tests);
     }
 
+    /** Returns the terms whose sum is the value, or none if the expression has no such form. */
+    public List<LinearForm.Term> listTerms() {
+        return linearForm == null ? List.of() : linearForm.listTerms();
+    }
+
     /** Returns the members of {@code variable} whose value or presence the expression reads. */
     public List<Member> listMembers(Member.Variable variable) {
         return readMembers.stream()

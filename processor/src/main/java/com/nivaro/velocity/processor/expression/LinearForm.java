@@ -8,12 +8,12 @@ import org.jspecify.annotations.Nullable;
  * A chain of integer members and constants that are added or subtracted, or a comparison of two chains. Most limits and
  * values have this form. It yields a result only in the plain case, and leaves every other to the instructions.
  */
-final class LinearForm {
+public final class LinearForm {
     /** Stands for no result. A chain that has this value merely takes the slower path. */
-    static final long UNKNOWN = Long.MIN_VALUE;
+    public static final long UNKNOWN = Long.MIN_VALUE;
 
     /** {@code member} is null for a constant. */
-    private record Term(@Nullable Member member, long constant, boolean isSubtracted) {}
+    public record Term(@Nullable Member member, long constant, boolean isSubtracted) {}
 
     private final Term[] left;
 
@@ -41,6 +41,18 @@ final class LinearForm {
         return left == null || right == null ? null : new LinearForm(left, right, root.opcode);
     }
 
+    /** Returns {@link #UNKNOWN} if an operand is that, or the result overflows. */
+    public static long addTerm(long sum, long value, boolean isSubtracted) {
+        long addend = isSubtracted ? -value : value;
+        long next = sum + addend;
+        return sum == UNKNOWN || value == UNKNOWN || ((sum ^ next) & (addend ^ next)) < 0 ? UNKNOWN : next;
+    }
+
+    /** Returns the terms of a chain, or none for a comparison. */
+    List<Term> listTerms() {
+        return right == null ? List.of(left) : List.of();
+    }
+
     /** Returns {@link #UNKNOWN} if a member is not exact or a step overflows. */
     long evaluate(MemberValues values) {
         long leftSum = sumTerms(left, values);
@@ -64,12 +76,10 @@ final class LinearForm {
                 }
                 value = values.getNumber(term.member);
             }
-            long addend = term.isSubtracted ? -value : value;
-            long next = sum + addend;
-            if (value == UNKNOWN || ((sum ^ next) & (addend ^ next)) < 0) {
-                return UNKNOWN;
+            sum = addTerm(sum, value, term.isSubtracted);
+            if (sum == UNKNOWN) {
+                break;
             }
-            sum = next;
         }
         return sum;
     }

@@ -48,9 +48,21 @@ public final class MemberTest {
         return member;
     }
 
-    /** Returns whether the member is an integer or a boolean. */
-    public boolean isNumeric() {
-        return text == null;
+    /** Returns the {@code text} encoding that the member must equal, or null if it is an integer or a boolean. */
+    public byte @Nullable [] findText() {
+        return text;
+    }
+
+    public long getMin() {
+        return min;
+    }
+
+    public long getMax() {
+        return max;
+    }
+
+    public boolean isNegated() {
+        return isNegated;
     }
 
     /** {@code number} is the value of a numeric member that is present. */

@@ -96,6 +96,19 @@ public final class FieldValues {
         return slots[SLOT_LONGS * id + (isStored(id) ? VALUE : DEFAULT_NUMBER)];
     }
 
+    /** Returns the array of the last {@link #loadFields}. */
+    public byte[] getArray() {
+        return array;
+    }
+
+    /**
+     * Returns {@code | index in getArray: 32 | length: 32 |} of a string field, 0 if it is absent, or a negative number if it
+     * is in another array.
+     */
+    public long findTextRange(int id) {
+        return isStored(id) ? slots[SLOT_LONGS * id + VALUE] : isPresent(id) ? -1 : 0;
+    }
+
     byte[] getTextArray(int id) {
         if (!isStored(id)) {
             return Objects.requireNonNull(fields[id].defaultText());

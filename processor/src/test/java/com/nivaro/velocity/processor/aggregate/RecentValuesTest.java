@@ -105,7 +105,7 @@ class RecentValuesTest {
                 .writeBytes(key)
                 .writeVarLong(time)
                 .writeSignedVarLong(amount)
-                .writeBytes(Requests.encodeText("note " + random.nextInt(4)))
+                .writeBytes(Requests.encodeText("note ".repeat(random.nextInt(20) == 0 ? 70 : 1) + random.nextInt(4)))
                 .toByteArray());
         windows.decodeKey(0, input, operation);
         card.applyInput(operation, input, time, _ -> true);

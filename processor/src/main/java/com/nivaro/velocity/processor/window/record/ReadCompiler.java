@@ -15,11 +15,12 @@ import java.util.List;
 /** Generates the code that computes the results of all columns from a record ({@code journal/design/generated-code.md}). */
 final class ReadCompiler {
     /** The generated code. It writes each result at its index as {@code AggregateTable#loadResult} does, unless that is 0. */
-    interface ReadCode {
+    abstract static class ReadCode {
         /** The sections of the record are from {@code address} to {@code end}. */
-        void readRecord(RecordReader reader, long address, long asOf, long[] cutoffs, long[] results, long end);
+        abstract void readRecord(
+                RecordReader reader, long address, long asOf, long[] cutoffs, long[] results, long end);
 
-        void readSection(RecordReader reader, long address, long asOf, long[] cutoffs, long[] results);
+        abstract void readSection(RecordReader reader, long address, long asOf, long[] cutoffs, long[] results);
     }
 
     /**

@@ -18,9 +18,9 @@ import java.util.List;
  */
 final class UpdateCompiler {
     /** The generated code. */
-    interface UpdateCode {
+    abstract static class UpdateCode {
         /** {@code address} is that of the first section of the open {@code record}. */
-        void updateRecord(
+        abstract void updateRecord(
                 RecordUpdate update, long address, long time, long[] values, OpenRecord record, long failedBits);
     }
 
