@@ -1,5 +1,7 @@
 package com.nivaro.velocity.processor.aggregate;
 
+import com.nivaro.velocity.processor.aggregate.ValueCompiler.Shape;
+import com.nivaro.velocity.processor.aggregate.ValueCompiler.ValuePlan;
 import com.nivaro.velocity.processor.definition.AggregateDefinition;
 import com.nivaro.velocity.processor.definition.AggregateFunction;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
@@ -22,14 +24,6 @@ import org.jspecify.annotations.Nullable;
 public final class AggregateResults {
     private static final TableClock[] NO_CLOCKS = {};
 
-    // What a complete value usually is. Anything else takes the general path.
-    private static final int SHAPE_OTHER = 0;
-    private static final int SHAPE_SUM = 1;
-    private static final int SHAPE_AVERAGE = 2;
-    private static final int SHAPE_DISTINCT_COUNT = 3;
-    private static final int SHAPE_SELECTED_INTEGER = 4;
-    private static final int SHAPE_DEVIATION = 5;
-
     /** By id; null for one that has been dropped. */
     private final @Nullable AggregateDefinition[] aggregates;
 
@@ -48,8 +42,11 @@ public final class AggregateResults {
 
     private final Coverage[] allCoverages;
     private final KeyDefinition key;
-    /** By id: {@code | index in the results of the count of an {@code avg} or a {@code stddev}, or else the cap: 32 | that of the first column: 16 | shape: 16 |}. */
-    private final long[] shapes;
+    /** By id. */
+    private final ValuePlan[] plans;
+
+    /** Null until the first values for a retry, which most versions never write. */
+    private ValueCompiler.@Nullable ValueCode code;
 
     private final ByteWriter verbatimValue = new ByteWriter();
 
@@ -61,7 +58,8 @@ public final class AggregateResults {
         columnByAggregate = new int[count];
         lastColumnByAggregate = new int[count];
         allColumnsByAggregate = new int[count][0];
-        shapes = new long[count];
+        plans = new ValuePlan[count];
+        Arrays.setAll(plans, id -> new ValuePlan(id, Shape.OTHER, 0, 0));
         coveragesByAggregate = new Coverage[count][0];
         clocksByAggregate = new TableClock[count][0];
         for (AggregateDefinition aggregate : key.aggregates()) {
@@ -70,13 +68,11 @@ public final class AggregateResults {
                     .map(columns.getColumns()::indexOf)
                     .toList();
             aggregates[index] = aggregate;
-            int shape = selectShape(aggregate);
-            long argument = shape == SHAPE_AVERAGE || shape == SHAPE_DEVIATION
+            Shape shape = selectShape(aggregate);
+            int argument = shape == Shape.AVERAGE || shape == Shape.DEVIATION
                     ? columns.getResultIndex(indexes.getLast())
                     : aggregate.cap();
-            shapes[index] = argument << Integer.SIZE
-                    | (long) columns.getResultIndex(indexes.getFirst()) << Character.SIZE
-                    | shape;
+            plans[index] = new ValuePlan(index, shape, columns.getResultIndex(indexes.getFirst()), argument);
             clocksByAggregate[index] = indexes.stream().map(columns::getClock).toArray(TableClock[]::new);
             columnByAggregate[index] = indexes.getFirst();
             lastColumnByAggregate[index] = indexes.getLast();
@@ -118,8 +114,8 @@ public final class AggregateResults {
         answer.writeVarLong(aggregates.length);
         boolean areAllComplete = areAllComplete(columns.getResultTime());
         for (int index = 0; index < aggregates.length; index++) {
-            if (areAllComplete && isInteger(shapes[index], columns.getResults())) {
-                long low = columns.getResults()[getResultIndex(shapes[index])];
+            if (areAllComplete && isInteger(plans[index], columns.getResults())) {
+                long low = columns.getResults()[plans[index].resultIndex()];
                 AggregateValues.writeInteger(answer, low, low >> 63);
             } else {
                 writeValue(index, areAllComplete, answer);
@@ -131,14 +127,24 @@ public final class AggregateResults {
     void writeCompactValues(ByteWriter writer) {
         writer.writeVarLong(aggregates.length);
         boolean areAllComplete = areAllComplete(columns.getResultTime());
-        for (int index = 0; index < shapes.length; index++) {
-            index = areAllComplete ? writeShapedValues(index, writer) : index;
-            if (index < shapes.length) {
-                verbatimValue.clear();
-                writeValue(index, areAllComplete, verbatimValue);
-                CompactValues.writeVerbatim(verbatimValue, writer);
-            }
+        if (areAllComplete && tryWriteShapedValues(writer)) {
+            return;
         }
+        for (int index = 0; index < aggregates.length; index++) {
+            verbatimValue.clear();
+            writeValue(index, areAllComplete, verbatimValue);
+            int offset = writer.reserveBytes(Long.BYTES + verbatimValue.getSize());
+            writer.truncate(CompactValues.putVerbatim(writer.getArray(), offset, verbatimValue));
+        }
+    }
+
+    /** A step of the generated code, for a complete value. Returns the offset after it, or -1 if it is too long. */
+    int putVerbatim(int index, byte[] array, int offset) {
+        verbatimValue.clear();
+        writeValue(index, /* areAllComplete= */ true, verbatimValue);
+        return Long.BYTES + verbatimValue.getSize() <= CompactValues.MAX_PUT_BYTES
+                ? CompactValues.putVerbatim(array, offset, verbatimValue)
+                : -1;
     }
 
     /** Returns the memory of each aggregate, by id. Those that have a column in common divide its memory equally. */
@@ -267,81 +273,37 @@ public final class AggregateResults {
         }
     }
 
-    private static int selectShape(AggregateDefinition aggregate) {
+    private static Shape selectShape(AggregateDefinition aggregate) {
         return switch (aggregate.function()) {
-            case COUNT, SUM -> SHAPE_SUM;
-            case AVG -> SHAPE_AVERAGE;
-            case COUNT_DISTINCT -> SHAPE_DISTINCT_COUNT;
-            case STDDEV -> SHAPE_DEVIATION;
+            case COUNT, SUM -> Shape.SUM;
+            case AVG -> Shape.AVERAGE;
+            case COUNT_DISTINCT -> Shape.DISTINCT_COUNT;
+            case STDDEV -> Shape.DEVIATION;
             case MIN, MAX, FIRST, LAST ->
-                aggregate.getValueClass() == Long.class ? SHAPE_SELECTED_INTEGER : SHAPE_OTHER;
+                aggregate.getValueClass() == Long.class ? Shape.SELECTED_INTEGER : Shape.OTHER;
         };
-    }
-
-    private static int getResultIndex(long shape) {
-        return (int) shape >>> Character.SIZE;
     }
 
     /** Returns whether the loaded value is the integer in the low word of its result. */
-    private static boolean isInteger(long shape, long[] results) {
-        int resultIndex = getResultIndex(shape);
-        return switch ((char) shape) {
-            case SHAPE_SUM -> results[resultIndex + 1] == results[resultIndex] >> 63;
-            case SHAPE_DISTINCT_COUNT -> results[resultIndex] <= shape >>> Integer.SIZE;
-            case SHAPE_SELECTED_INTEGER -> results[resultIndex + 1] != 0;
-            default -> false;
-        };
+    private static boolean isInteger(ValuePlan value, long[] results) {
+        int index = value.resultIndex();
+        if (value.shape() == Shape.SUM) {
+            return results[index + 1] == results[index] >> 63;
+        }
+        return value.shape() == Shape.DISTINCT_COUNT
+                ? results[index] <= value.argument()
+                : value.shape() == Shape.SELECTED_INTEGER && results[index + 1] != 0;
     }
 
-    /** Writes complete values from {@code firstIndex} on while they have their usual shape, and returns the index of the next. */
-    private int writeShapedValues(int firstIndex, ByteWriter writer) {
-        long[] results = columns.getResults();
-        int offset = writer.reserveBytes((shapes.length - firstIndex) * CompactValues.MAX_PUT_BYTES);
-        byte[] array = writer.getArray();
-        int index = firstIndex;
-        for (; index < shapes.length; index++) {
-            long shape = shapes[index];
-            if ((char) shape == SHAPE_OTHER) {
-                break;
-            }
-            long high = results[getResultIndex(shape) + 1];
-            long low = results[getResultIndex(shape)];
-            int end = (char) shape == SHAPE_SUM && high == 0 && CompactValues.isPayload(low)
-                    ? CompactValues.putInteger(array, offset, low)
-                    : putOtherShape(index, low, high, array, offset);
-            if (end == offset) {
-                break;
-            }
-            offset = end;
+    /** Writes all values, which are complete, or returns false without a change. */
+    private boolean tryWriteShapedValues(ByteWriter writer) {
+        if (code == null) {
+            code = ValueCompiler.compileValues(List.of(plans));
         }
-        writer.truncate(offset);
-        return index;
-    }
-
-    /** Returns the offset after the value, or {@code offset} if it does not have its usual shape. */
-    private int putOtherShape(int index, long low, long high, byte[] array, int offset) {
-        int shape = (char) shapes[index];
-        int argument = (int) (shapes[index] >>> Integer.SIZE);
-        if (shape == SHAPE_DISTINCT_COUNT) {
-            return low <= argument ? CompactValues.putInteger(array, offset, low) : offset;
-        }
-        if (shape == SHAPE_SUM) {
-            return offset;
-        }
-        long count = shape == SHAPE_SELECTED_INTEGER ? high : columns.getResults()[argument];
-        if (count == 0) {
-            return CompactValues.putNone(array, offset);
-        }
-        if (shape == SHAPE_DEVIATION) {
-            return CompactValues.putDouble(array, offset, computeDouble(index));
-        }
-        if (!CompactValues.isPayload(low | count)) {
-            return offset;
-        }
-        if (shape == SHAPE_SELECTED_INTEGER) {
-            return CompactValues.putTime(array, offset, low, columns.getResultTime());
-        }
-        return high == 0 ? CompactValues.putAverage(array, offset, low, count) : offset;
+        int start = writer.reserveBytes(plans.length * CompactValues.MAX_PUT_BYTES);
+        int end = code.putValues(this, columns.getResults(), writer.getArray(), start, columns.getResultTime());
+        writer.truncate(Math.max(start, end));
+        return end >= 0;
     }
 
     private static void writeValueOfNoEvents(AggregateFunction function, ByteWriter answer) {
@@ -378,7 +340,7 @@ public final class AggregateResults {
         }
     }
 
-    private double computeDouble(int index) {
+    double computeDouble(int index) {
         if (getAggregate(index).function() == AggregateFunction.STDDEV) {
             return StandardDeviation.compute(columns, allColumnsByAggregate[index]);
         }

@@ -28,8 +28,8 @@ final class CompactValues {
     private static final int BITS_PER_BYTE = 7;
     private static final int PAYLOAD_BITS = BITS_PER_BYTE * Long.BYTES - KIND_BITS;
 
-    /** The capacity that a {@code put} method needs. */
-    static final int MAX_PUT_BYTES = 2 * Long.BYTES;
+    /** The capacity that a {@code put} method needs, unless it puts a text of more than about 300 bytes. */
+    static final int MAX_PUT_BYTES = 320;
 
     private CompactValues() {}
 
@@ -63,10 +63,11 @@ final class CompactValues {
         return valueOffset + Double.BYTES;
     }
 
-    static void writeVerbatim(ByteWriter value, ByteWriter writer) {
-        int offset = writer.reserveBytes(Long.BYTES);
-        writer.truncate(putWord(writer.getArray(), offset, (long) value.getSize() << KIND_BITS | KIND_VERBATIM));
-        writer.writeBytes(value.getArray(), 0, value.getSize());
+    /** The array needs 8 bytes beyond the size of {@code value}. */
+    static int putVerbatim(byte[] array, int offset, ByteWriter value) {
+        int valueOffset = putWord(array, offset, (long) value.getSize() << KIND_BITS | KIND_VERBATIM);
+        System.arraycopy(value.getArray(), 0, array, valueOffset, value.getSize());
+        return valueOffset + value.getSize();
     }
 
     /** Consumes a {@code var} count and that many values, and writes them in the {@code aggregates} encoding. */
