@@ -13,24 +13,17 @@ public final class OwnKeys {
         final KeyWindows windows;
         final WindowStore store;
         final WindowKey key = new WindowKey();
-        final ByteWriter bytes = new ByteWriter();
         boolean isPresent;
 
         LocalKey(KeyWindows windows) {
             this.windows = windows;
             store = windows.getColumns().getStore();
         }
-
-        /** Returns the hash of the key, which {@code event} has. */
-        long encodeKey(AggregatedEvent event) {
-            bytes.clear();
-            windows.writeKey(event, bytes);
-            return store.hashKey(bytes.getArray(), 0, bytes.getSize());
-        }
     }
 
     private final WindowKey primaryKey = new WindowKey();
     private final LocalKey[] localKeys;
+    private final ByteWriter bytes = new ByteWriter();
 
     /** By key index; null for the primary key and for a secondary one. */
     private final @Nullable LocalKey[] localKeysByIndex;
@@ -51,24 +44,37 @@ public final class OwnKeys {
         return localKeys.length > 0;
     }
 
-    /** Selects the keys of {@code event}. {@code array} has its primary key, and must not change while they are used. */
+    /**
+     * Selects the keys of {@code event}. {@code array} has its primary key, and must not change while they are used. A caller must
+     * pass either every event of {@code primary} to {@link #announceLocalKeys} first, or none.
+     */
     public void loadKeys(AggregatedEvent event, byte[] array, WindowOperation primary) {
         primaryKey.wrap(primary.hash, array, primary.keyOffset, primary.keyLength);
-        for (LocalKey local : localKeys) {
-            local.isPresent = local.windows.hasKey(event);
+        if (localKeys.length > 0 && !primary.hasLocalKeys) {
+            encodeLocalKeys(event, primary);
+        }
+        primary.hasLocalKeys = false;
+        for (int index = 0, start = 0; index < localKeys.length; index++) {
+            LocalKey local = localKeys[index];
+            int end = (int) primary.localKeys[2 * index + 1];
+            local.isPresent = end > start;
             if (local.isPresent) {
-                long hash = local.encodeKey(event);
-                local.key.wrap(hash, local.bytes.getArray(), 0, local.bytes.getSize());
+                local.key.wrap(primary.localKeys[2 * index], primary.localKeyBytes, start, end - start);
             }
+            start = end;
         }
     }
 
-    /** Calls {@link WindowStore#prefetch} for each local key of {@code event}. The loaded keys become undefined. */
-    public void announceLocalKeys(AggregatedEvent event) {
-        for (LocalKey local : localKeys) {
-            if (local.windows.hasKey(event)) {
-                local.store.prefetch(local.encodeKey(event));
+    /** Calls {@link WindowStore#prefetch} for each local key of {@code event}, and keeps them in {@code primary} for {@link #loadKeys}. */
+    public void announceLocalKeys(AggregatedEvent event, WindowOperation primary) {
+        encodeLocalKeys(event, primary);
+        primary.hasLocalKeys = true;
+        for (int index = 0, start = 0; index < localKeys.length; index++) {
+            int end = (int) primary.localKeys[2 * index + 1];
+            if (end > start) {
+                localKeys[index].store.prefetch(primary.localKeys[2 * index]);
             }
+            start = end;
         }
     }
 
@@ -83,5 +89,26 @@ public final class OwnKeys {
         }
         LocalKey local = localKeysByIndex[keyIndex];
         return local != null && local.isPresent ? local.key : null;
+    }
+
+    private void encodeLocalKeys(AggregatedEvent event, WindowOperation primary) {
+        if (primary.localKeys.length < 2 * localKeys.length) {
+            primary.localKeys = new long[2 * localKeys.length];
+        }
+        bytes.clear();
+        for (int index = 0; index < localKeys.length; index++) {
+            LocalKey local = localKeys[index];
+            int start = bytes.getSize();
+            if (local.windows.hasKey(event)) {
+                local.windows.writeKey(event, bytes);
+                primary.localKeys[2 * index] = local.store.hashKey(bytes.getArray(), start, bytes.getSize() - start);
+            }
+            primary.localKeys[2 * index + 1] = bytes.getSize();
+        }
+        // The padding lets a key's last word be read at once.
+        if (primary.localKeyBytes.length < bytes.getSize() + Long.BYTES) {
+            primary.localKeyBytes = new byte[bytes.getSize() + 2 * Long.BYTES];
+        }
+        System.arraycopy(bytes.getArray(), 0, primary.localKeyBytes, 0, bytes.getSize());
     }
 }

@@ -455,6 +455,7 @@ public final class PartitionWindows implements AutoCloseable {
         int keyOffset = reader.getOffset();
         windows[windowsIndex].skipKey(reader);
         operation.windowsIndex = windowsIndex;
+        operation.hasLocalKeys = false;
         operation.keyOffset = keyOffset;
         operation.keyLength = reader.getOffset() - keyOffset;
         WindowStore store = windows[windowsIndex].getColumns().getStore();

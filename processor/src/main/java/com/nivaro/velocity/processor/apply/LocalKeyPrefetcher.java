@@ -9,7 +9,7 @@ import com.nivaro.velocity.processor.format.FieldValues;
 import com.nivaro.velocity.processor.state.KeyStateUpdates;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 
-/** Announces the local keys of the appends of one stream in the first pass over an entry. It affects no result. */
+/** Announces the local keys of the appends of one stream in the first pass over an entry. The second pass uses their bytes and hashes. */
 final class LocalKeyPrefetcher {
     private final OwnKeys keys;
     private final int[] localStateCountByDecision;
@@ -37,7 +37,7 @@ final class LocalKeyPrefetcher {
             skipGuard();
         }
         values.loadFields(payload, reader.getOffset(), reader.getRemaining());
-        keys.announceLocalKeys(event.wrap(payload, start, primaryKey, 0, values, true));
+        keys.announceLocalKeys(event.wrap(payload, start, primaryKey, 0, values, true), primaryKey);
     }
 
     private void skipGuard() {

@@ -6,6 +6,7 @@ import com.nivaro.velocity.processor.aggregate.KeyWindows;
 import com.nivaro.velocity.processor.aggregate.OwnKeys;
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
+import com.nivaro.velocity.processor.expression.LinearForm;
 import com.nivaro.velocity.processor.expression.Member;
 import com.nivaro.velocity.processor.expression.MemberValues;
 import com.nivaro.velocity.processor.format.DecisionBody;
@@ -91,6 +92,17 @@ final class DecisionValues implements MemberValues {
             case PARAMS, EVENT, STATE, OUTCOME ->
                 member.id() == Member.EVENT_TIME ? eventTime : getFields(member).getNumber(member.id());
         };
+    }
+
+    @Override
+    public long findExactNumber(Member member) {
+        Member.Variable variable = member.variable();
+        FieldValues fields =
+                variable == Member.Variable.STATE ? state : variable == Member.Variable.EVENT ? event : null;
+        if (fields == null || member.id() < 0) {
+            return MemberValues.super.findExactNumber(member);
+        }
+        return fields.isPresent(member.id()) ? fields.getNumber(member.id()) : LinearForm.UNKNOWN;
     }
 
     @Override

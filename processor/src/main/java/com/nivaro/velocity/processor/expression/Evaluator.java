@@ -88,6 +88,10 @@ public final class Evaluator {
      * characters, counting each mention. Only string operations cost more than constant time.
      */
     public boolean exceedsCostLimit(Expression expression) {
+        return expression.mentionsStrings && countMentionedCharacters(expression) > MAX_READ_CHARACTER_COUNT;
+    }
+
+    private long countMentionedCharacters(Expression expression) {
         long characterCount = 0;
         for (Member[] namesakes :
                 usesStandardComparisons ? expression.exactStringMentions : expression.stringMentions) {
@@ -100,7 +104,7 @@ public final class Evaluator {
             }
             characterCount += longestLength;
         }
-        return characterCount > MAX_READ_CHARACTER_COUNT;
+        return characterCount;
     }
 
     private long evaluate(Instruction instruction) {

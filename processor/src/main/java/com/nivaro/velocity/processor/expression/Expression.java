@@ -21,6 +21,8 @@ public final class Expression {
     /** For each mention of a string member, that member alone. */
     final Member[][] exactStringMentions;
 
+    final boolean mentionsStrings;
+
     /** Null unless the expression is a conjunction of such tests. */
     final MemberTest @Nullable [] tests;
 
@@ -42,6 +44,7 @@ public final class Expression {
                 .filter(access -> access.type == ValueType.STRING)
                 .map(access -> new Member[] {access.getMember()})
                 .toArray(Member[][]::new);
+        mentionsStrings = exactStringMentions.length > 0;
         stringMentions = accesses.stream()
                 .filter(access -> access.type == ValueType.STRING)
                 .map(access -> members.stream()

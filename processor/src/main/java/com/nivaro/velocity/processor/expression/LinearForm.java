@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A chain of integer members and constants that are added or subtracted, or a comparison of two chains. Most limits and
+ * A chain of integer members and constants that are added or subtracted, a comparison of two chains, or a boolean member or its negation. Most limits and
  * values have this form. It yields a result only in the plain case, and leaves every other to the instructions.
  */
 public final class LinearForm {
@@ -32,6 +32,11 @@ public final class LinearForm {
 
     /** Returns null if {@code root} has another form. */
     static @Nullable LinearForm match(Instruction root) {
+        if (isFlag(root) || (root.opcode == Opcode.NOT && isFlag(root.operands[0]))) {
+            boolean isNegated = root.opcode == Opcode.NOT;
+            Term[] flag = {new Term((isNegated ? root.operands[0] : root).getMember(), 0, false)};
+            return new LinearForm(flag, new Term[] {new Term(null, isNegated ? 0 : 1, false)}, Opcode.EQUALS);
+        }
         if (root.opcode != Opcode.EQUALS && root.opcode != Opcode.LESS && root.opcode != Opcode.LESS_EQUALS) {
             Term[] chain = matchChain(root);
             return chain == null ? null : new LinearForm(chain, null, root.opcode);
@@ -66,16 +71,14 @@ public final class LinearForm {
         return (leftSum < rightSum ? holdsIfLess : leftSum == rightSum && holdsIfEqual) ? 1 : 0;
     }
 
+    private static boolean isFlag(Instruction instruction) {
+        return instruction.opcode == Opcode.MEMBER && instruction.type == ValueType.BOOL;
+    }
+
     private static long sumTerms(Term[] terms, MemberValues values) {
         long sum = 0;
         for (Term term : terms) {
-            long value = term.constant;
-            if (term.member != null) {
-                if (values.loadMember(term.member) != MemberValues.Presence.EXACT) {
-                    return UNKNOWN;
-                }
-                value = values.getNumber(term.member);
-            }
+            long value = term.member == null ? term.constant : values.findExactNumber(term.member);
             sum = addTerm(sum, value, term.isSubtracted);
             if (sum == UNKNOWN) {
                 break;

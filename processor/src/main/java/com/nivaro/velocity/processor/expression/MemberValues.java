@@ -19,6 +19,11 @@ public interface MemberValues {
     /** Returns an integer, 0 or 1 for a boolean, or the bits of a double. The member must have a value. */
     long getNumber(Member member);
 
+    /** Returns the value of an integer member, or {@link LinearForm#UNKNOWN} unless it is {@link Presence#EXACT}. */
+    default long findExactNumber(Member member) {
+        return loadMember(member) == Presence.EXACT ? getNumber(member) : LinearForm.UNKNOWN;
+    }
+
     /** Returns a reader at the {@code text} encoding of a string, valid until the next call. */
     ByteReader openText(Member member);
 }

@@ -4,7 +4,7 @@ import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import java.nio.ByteBuffer;
+import com.nivaro.velocity.protocol.codec.LittleEndian;
 
 /** The keys of the record store. Each starts with {@code var} (stream × 16 + kind); kind 6 is an {@link OutboxRecord}, and higher ones are unused. */
 public final class RecordKeys {
@@ -39,12 +39,9 @@ public final class RecordKeys {
 
     /** Returns the key of the stream's outcome number {@code index}, big-endian so that keys sort by it. */
     public static byte[] createFeedKey(int streamId, long index) {
-        return createKey(
-                streamId,
-                KIND_FEED,
-                ByteBuffer.allocate(Long.BYTES).putLong(index).array(),
-                0,
-                Long.BYTES);
+        byte[] number = new byte[Long.BYTES];
+        LittleEndian.putLong(number, 0, Long.reverseBytes(index));
+        return createKey(streamId, KIND_FEED, number, 0, Long.BYTES);
     }
 
     /** Returns the key of the state of a {@code text} primary key. */
