@@ -1,6 +1,7 @@
 package com.nivaro.velocity.processor;
 
 import com.nivaro.velocity.processor.aggregate.AggregateMemory;
+import com.nivaro.velocity.processor.aggregate.OfflineOutput;
 import com.nivaro.velocity.processor.aggregate.RecentValues;
 import com.nivaro.velocity.processor.aggregate.WindowInputLog;
 import com.nivaro.velocity.processor.aggregate.WindowPart;
@@ -9,6 +10,7 @@ import com.nivaro.velocity.processor.apply.BackfillBatch;
 import com.nivaro.velocity.processor.apply.EntryApplier;
 import com.nivaro.velocity.processor.apply.EventReplay;
 import com.nivaro.velocity.processor.apply.HeldAnswers;
+import com.nivaro.velocity.processor.apply.OfflineWindows;
 import com.nivaro.velocity.processor.apply.SchemaApplier;
 import com.nivaro.velocity.processor.apply.StreamAppliers;
 import com.nivaro.velocity.processor.command.CommandHandlers;
@@ -450,9 +452,14 @@ public final class PartitionState implements AutoCloseable {
         return components.windows().sweep(getLogTime());
     }
 
-    /** Declares that this state is never restored and admits every write. It then takes no snapshots, and never {@link #hasFullWindowTable}. */
-    public void makeTransient() {
-        components.windows().makeTransient();
+    /**
+     * Declares that this empty state is never restored or compared, keeps its schema and admits every write. It then takes no
+     * snapshots, frees memory later, and never {@link #hasFullWindowTable}.
+     */
+    public OfflineWindows makeOffline(OfflineOutput output) {
+        components.windows().makeOffline(output);
+        applier.renewAppliers();
+        return new OfflineWindows(components);
     }
 
     /** Makes {@link #sweep} complete a snapshot of the windows without waiting for inputs, which shortens the next start. */

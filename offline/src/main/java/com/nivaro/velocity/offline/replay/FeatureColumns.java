@@ -106,22 +106,31 @@ public final class FeatureColumns {
         row.setNumber(logTimeColumn, event.logTime);
         setOutcome(outcomeColumn, event.decisionIndex == StreamDefinition.NO_DECISION ? null : event.reason, row);
         setOutcome(recordedOutcomeColumn, event.recordedReason, row);
-        for (ReplayRow.KeyRead read : event.reads) {
-            int count = reader.wrap(read.answer).readCount();
-            for (int index = 0; index < count; index++) {
-                setFeature(
-                        keys.get(read.setIndex).aggregates().get(index),
-                        firstFeatureColumns[read.setIndex] + index,
-                        row);
+        for (reader.wrap(event.ownValues); reader.hasRemaining(); ) {
+            setFeatures(reader.readVarInt(), row);
+        }
+        for (int setIndex = 0; setIndex < event.secondaryValues.length; setIndex++) {
+            byte[] aggregates = event.secondaryValues[setIndex];
+            if (aggregates != null) {
+                reader.wrap(aggregates);
+                setFeatures(setIndex, row);
             }
         }
     }
 
-    private void setFeature(AggregateDefinition aggregate, int column, Row row) {
-        if (AggregateValues.tryReadLongTag(reader)) {
-            row.setNumber(column, reader.readSignedVarLong());
-            return;
+    /** Consumes the {@code aggregates} of one key. */
+    private void setFeatures(int setIndex, Row row) {
+        int firstColumn = firstFeatureColumns[setIndex];
+        for (int index = 0, count = reader.readCount(); index < count; index++) {
+            if (AggregateValues.tryReadLongTag(reader)) {
+                row.setNumber(firstColumn + index, reader.readSignedVarLong());
+            } else {
+                setOtherFeature(keys.get(setIndex).aggregates().get(index), firstColumn + index, row);
+            }
         }
+    }
+
+    private void setOtherFeature(AggregateDefinition aggregate, int column, Row row) {
         switch (AggregateValues.read(reader)) {
             case null -> {}
             case Double number -> row.setDouble(column, number);

@@ -3,12 +3,9 @@ package com.nivaro.velocity.offline.replay;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.aggregate.EvaluationRules;
 import com.nivaro.velocity.processor.apply.AnswerSink;
-import com.nivaro.velocity.processor.request.PreparedRead;
-import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.apply.OfflineWindows;
 import com.nivaro.velocity.processor.state.PartitionLineage;
-import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -21,18 +18,31 @@ final class OfflinePartition implements AutoCloseable {
 
     private final PartitionState state;
     private final ByteWriter entry = new ByteWriter();
-    private final ByteWriter answer = new ByteWriter();
-    private final ByteReader request = new ByteReader();
+    private final RowOutput output;
+    private final OfflineWindows windows;
     private boolean hasStarted;
 
-    OfflinePartition(Schema schema, int partition, int partitionCount) {
+    OfflinePartition(ReplayOptions options, int partition, int partitionCount) {
         state = new PartitionState(
-                schema, partition, partitionCount, ThreadLocalRandom.current().nextLong(), null);
-        state.makeTransient();
+                options.schema(),
+                partition,
+                partitionCount,
+                ThreadLocalRandom.current().nextLong(),
+                null);
+        output = new RowOutput(options, partitionCount);
+        windows = state.makeOffline(output);
     }
 
     PartitionState getState() {
         return state;
+    }
+
+    OfflineWindows getWindows() {
+        return windows;
+    }
+
+    RowOutput getOutput() {
+        return output;
     }
 
     /** Applies the commands with which the owner of a new partition begins, unless it has. */
@@ -53,19 +63,6 @@ final class OfflinePartition implements AutoCloseable {
 
     void applyEntry(@Nullable AnswerSink sink) {
         state.applyEntry(EPOCH, entry.toByteArray(), 0, sink);
-    }
-
-    /** Validates {@code read}, and announces that it follows soon. */
-    PreparedRead prepareRead(ReplayRow.KeyRead read) {
-        PreparedRead prepared = state.prepareRead(FrameType.READ_AGGREGATES, request.wrap(read.request));
-        prepared.prefetchAnswer();
-        return prepared;
-    }
-
-    byte[] readAnswer(PreparedRead prepared, long logTime) {
-        answer.clear();
-        prepared.writeAnswer(prepared.getRecordKeys(), logTime, answer);
-        return answer.toByteArray();
     }
 
     /** Frees the window state that has expired. */

@@ -29,7 +29,7 @@ public final class Replay implements AutoCloseable {
     private static final int BATCH_SIZE = 16_384;
     private static final int MAX_BATCH_BYTES = 12 << 20;
 
-    /** Bounds the heap. A batch of a scorer's rows takes about 40 MB. */
+    /** Bounds the heap. A batch of a scorer's rows takes about 15 MB. */
     private static final int MAX_PENDING_BATCH_COUNT = 16;
 
     /** A set of partitions must fit a long. */
@@ -91,7 +91,7 @@ public final class Replay implements AutoCloseable {
         storage.getFilterCache().setBudgetBytes(FILTER_BYTES);
         for (int partition = 0; partition < partitionCount; partition++) {
             primaries.add(new PrimaryPartition(options, partition, partitionCount, storage));
-            secondaries.add(new SecondaryPartition(options.schema(), partition, partitionCount));
+            secondaries.add(new SecondaryPartition(options, partition, partitionCount));
         }
     }
 
@@ -183,14 +183,7 @@ public final class Replay implements AutoCloseable {
     }
 
     private static long findSecondaryPartitions(ReplayRow row) {
-        long mask = 0;
-        for (ReplayRow.KeyRead read : row.reads) {
-            mask |= read.isSecondary && row.isApplied() ? 1L << read.partition : 0;
-        }
-        for (ReplayRow.DeltaBatch deltas : row.deltas) {
-            mask |= 1L << deltas.destination();
-        }
-        return mask;
+        return row.isApplied() ? row.readPartitions | row.deltaPartitions : 0;
     }
 
     private Result encodeResult(List<ReplayRow> rows) {

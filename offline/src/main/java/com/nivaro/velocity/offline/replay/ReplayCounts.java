@@ -1,7 +1,6 @@
 package com.nivaro.velocity.offline.replay;
 
 import java.util.List;
-import java.util.function.Predicate;
 
 /**
  * The rows of a replay so far.
@@ -19,15 +18,17 @@ public record ReplayCounts(
     static final ReplayCounts NONE = new ReplayCounts(0, 0, 0, 0, 0, 0);
 
     static ReplayCounts countRows(List<ReplayRow> rows) {
-        return new ReplayCounts(
-                countMatches(rows, row -> row.isApplied() && row.isEvent()),
-                countMatches(rows, row -> row.isEvent() && !row.reason.isEmpty()),
-                countMatches(rows, row -> row.isApplied() && !row.isEvent()),
-                countMatches(
-                        rows,
-                        row -> row.isApplied() && row.recordedReason != null && !row.recordedReason.equals(row.reason)),
-                countMatches(rows, row -> row.isDuplicate),
-                countMatches(rows, row -> row.rejection != null));
+        ReplayCounts counts = NONE;
+        for (ReplayRow row : rows) {
+            counts = counts.addCounts(new ReplayCounts(
+                    countIf(row.isApplied() && row.isEvent()),
+                    countIf(row.isEvent() && !row.reason.isEmpty()),
+                    countIf(row.isApplied() && !row.isEvent()),
+                    countIf(row.isApplied() && row.recordedReason != null && !row.recordedReason.equals(row.reason)),
+                    countIf(row.isDuplicate),
+                    countIf(row.rejection != null)));
+        }
+        return counts;
     }
 
     ReplayCounts addCounts(ReplayCounts other) {
@@ -40,7 +41,7 @@ public record ReplayCounts(
                 rejectedCount + other.rejectedCount);
     }
 
-    private static long countMatches(List<ReplayRow> rows, Predicate<ReplayRow> predicate) {
-        return rows.stream().filter(predicate).count();
+    private static long countIf(boolean condition) {
+        return condition ? 1 : 0;
     }
 }

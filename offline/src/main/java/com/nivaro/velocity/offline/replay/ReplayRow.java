@@ -3,41 +3,25 @@ package com.nivaro.velocity.offline.replay;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.frame.FrameType;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A row on its way through a replay. Each stage sets its members before the next reads them. */
 final class ReplayRow {
-    /** A key of the feature set that the event has. */
-    static final class KeyRead {
-        final int setIndex;
-        final int partition;
-        final boolean isSecondary;
-
-        /** The body of a {@code READ_AGGREGATES} after its bounds. */
-        final byte[] request;
-
-        /** Starts with the {@code aggregates} from before the event. */
-        byte[] answer = {};
-
-        KeyRead(int setIndex, int partition, boolean isSecondary, byte[] request) {
-            this.setIndex = setIndex;
-            this.partition = partition;
-            this.isSecondary = isSecondary;
-            this.request = request;
-        }
-    }
-
-    /** What the row has added to the outbox for one partition. */
-    record DeltaBatch(int destination, byte[] content) {}
+    private static final byte[] EMPTY = {};
+    private static final byte[][] NO_VALUES = {};
 
     final long number;
     FrameType type = FrameType.APPEND;
-    byte[] body = {};
+    byte[] body = EMPTY;
     int partition;
     int decisionIndex = StreamDefinition.NO_DECISION;
     long logTime;
-    List<KeyRead> reads = List.of();
+
+    /** The keys of the feature set that an event has; see {@link RowKeys}. */
+    byte[] keys = EMPTY;
+
+    /** A bit for each partition that has one of its secondary {@link #keys}. */
+    long readPartitions;
 
     /** See {@link InputRow#recordedReason}. */
     @Nullable
@@ -51,7 +35,17 @@ final class ReplayRow {
     /** Empty for an approval, and without a decision. */
     String reason = "";
 
-    List<DeltaBatch> deltas = List.of();
+    /** For each primary or local key, its {@code var} index in the feature set and its {@code aggregates} from before the event. */
+    byte[] ownValues = EMPTY;
+
+    /** By index in the feature set, the {@code aggregates} of each secondary key from before the event. */
+    byte[] @Nullable [] secondaryValues = NO_VALUES;
+
+    /** For each delta, its {@code var} destination and its window input. */
+    byte[] deltas = EMPTY;
+
+    /** A bit for each destination. */
+    long deltaPartitions;
 
     ReplayRow(long number) {
         this.number = number;

@@ -14,7 +14,6 @@ import com.nivaro.velocity.protocol.frame.DecisionRequestBody;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.RecordedOutcome;
 import com.nivaro.velocity.protocol.input.PlausibleTimes;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -61,7 +60,7 @@ final class RequestEncoder {
             row.recordedReason = input.recordedReason;
             if (input.idempotencyKey == null) {
                 encodeAppend(input, texts, row);
-                row.reads = encodeReads(texts, row.partition);
+                encodeKeys(texts, row);
             } else {
                 encodeDecision(input, input.idempotencyKey, texts, row);
             }
@@ -132,35 +131,32 @@ final class RequestEncoder {
         return encoded;
     }
 
-    private List<ReplayRow.KeyRead> encodeReads(byte[] @Nullable [] texts, int primaryPartition) {
-        List<ReplayRow.KeyRead> reads = new ArrayList<>(options.keys().size());
-        var request = new ByteWriter();
+    private void encodeKeys(byte[] @Nullable [] texts, ReplayRow row) {
+        var keys = new ByteWriter(192);
+        var value = new ByteWriter();
         for (int setIndex = 0; setIndex < options.keys().size(); setIndex++) {
             KeyDefinition key = options.keys().get(setIndex);
-            request.clear();
-            int keyOffset = request.writeVarLong(stream.id())
-                    .writeVarLong(key.index())
-                    .writeByte(0)
-                    .getSize();
-            if (tryWriteKey(key, texts, request)) {
+            value.clear();
+            if (tryWriteKey(key, texts, value)) {
                 int partition = key.isSecondary()
-                        ? ClusterLayout.findPartition(
-                                request.getArray(), keyOffset, request.getSize() - keyOffset, partitionCount)
-                        : primaryPartition;
-                reads.add(new ReplayRow.KeyRead(setIndex, partition, key.isSecondary(), request.toByteArray()));
+                        ? ClusterLayout.findPartition(value.getArray(), 0, value.getSize(), partitionCount)
+                        : row.partition;
+                row.readPartitions |= key.isSecondary() ? 1L << partition : 0;
+                RowKeys.writeKey(setIndex, partition, value, keys);
             }
         }
-        return reads;
+        row.keys = keys.toByteArray();
+        row.secondaryValues = new byte[options.keys().size()][];
     }
 
     /** Returns false if the event lacks a field of {@code key}. */
-    private static boolean tryWriteKey(KeyDefinition key, byte[] @Nullable [] texts, ByteWriter request) {
+    private static boolean tryWriteKey(KeyDefinition key, byte[] @Nullable [] texts, ByteWriter value) {
         for (FieldDefinition field : key.fields()) {
             byte[] text = texts[field.id()] == null ? field.defaultText() : texts[field.id()];
             if (text == null) {
                 return false;
             }
-            request.writeBytes(text);
+            value.writeBytes(text);
         }
         return true;
     }

@@ -79,8 +79,8 @@ public final class PartitionWindows implements AutoCloseable {
 
     private long fillCheckTime;
     private boolean hasFullTable;
-    private boolean isTransient;
     private Supplier<Tombstones> tombstoneSource = () -> Tombstones.EMPTY;
+    private @Nullable OfflineOutput offlineOutput;
 
     /** {@code hasRecordFormats} returns whether the partition has applied a command of feature level 3. */
     public PartitionWindows(
@@ -455,7 +455,6 @@ public final class PartitionWindows implements AutoCloseable {
         int keyOffset = reader.getOffset();
         windows[windowsIndex].skipKey(reader);
         operation.windowsIndex = windowsIndex;
-        operation.hasLocalKeys = false;
         operation.keyOffset = keyOffset;
         operation.keyLength = reader.getOffset() - keyOffset;
         WindowStore store = windows[windowsIndex].getColumns().getStore();
@@ -480,7 +479,7 @@ public final class PartitionWindows implements AutoCloseable {
     public void setLogTime(long time) {
         snapshots.requireRestored();
         rules.limitStartTimes(time);
-        if (!isTransient && Math.abs(time - fillCheckTime) >= FILL_CHECK_INTERVAL_MILLIS) {
+        if (offlineOutput == null && Math.abs(time - fillCheckTime) >= FILL_CHECK_INTERVAL_MILLIS) {
             fillCheckTime = time;
             hasFullTable = Arrays.stream(currentWindows)
                     .anyMatch(key -> key.getColumns().getStore().getFillRatio() >= MAX_FILL_RATIO);
@@ -490,9 +489,17 @@ public final class PartitionWindows implements AutoCloseable {
         }
     }
 
-    /** See {@code PartitionState#makeTransient}. */
-    public void makeTransient() {
-        isTransient = true;
+    /** See {@code PartitionState#makeOffline}. */
+    public void makeOffline(OfflineOutput output) {
+        offlineOutput = output;
+        for (KeyWindows keyWindows : currentWindows) {
+            keyWindows.getColumns().getRecords().slowSweeps();
+        }
+    }
+
+    /** Returns null on a node. */
+    public @Nullable OfflineOutput findOfflineOutput() {
+        return offlineOutput;
     }
 
     /** See {@link WindowStore#setReadTime}. */
@@ -511,7 +518,7 @@ public final class PartitionWindows implements AutoCloseable {
     }
 
     public boolean sweep(long logTime) {
-        boolean isBehind = !isTransient && snapshots.writeSlice(logTime);
+        boolean isBehind = offlineOutput == null && snapshots.writeSlice(logTime);
         isBehind |= recentValues.sweep(logTime);
         for (KeyWindows keyWindows : currentWindows) {
             isBehind |= keyWindows.getColumns().getStore().sweep(logTime);
@@ -571,7 +578,9 @@ public final class PartitionWindows implements AutoCloseable {
 
     private static boolean beganWithLocalKey(Schema schema, int streamId) {
         return schema.getHistory().entries().stream()
-                .anyMatch(entry -> entry.streamId() == streamId && entry.isInitial() && getKey(schema, entry).isLocal());
+                .anyMatch(entry -> entry.streamId() == streamId
+                        && entry.isInitial()
+                        && getKey(schema, entry).isLocal());
     }
 
     private int countSources(KeyDefinition key) {

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.apply;
 
+import com.nivaro.velocity.processor.aggregate.OfflineOutput;
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.aggregate.WindowOperation;
 import com.nivaro.velocity.processor.decision.DecisionEvaluator;
@@ -46,6 +47,7 @@ public class DecisionApplier {
     private final RecentRecords records;
     private final KeyStateUpdates updates;
     private final OutcomeFeed feed;
+    private final @Nullable OfflineOutput offlineOutput;
     private final EventApplier events;
     private final DecisionEvaluator evaluator;
     private final FieldValues event;
@@ -68,6 +70,7 @@ public class DecisionApplier {
         updates = components.stateUpdates();
         feed = components.feed();
         PartitionWindows windows = components.windows();
+        offlineOutput = windows.findOfflineOutput();
         event = new FieldValues(stream.fields());
         updatedEvent = new FieldValues(stream.fields());
         state = new DecisionState(stream, components);
@@ -212,6 +215,9 @@ public class DecisionApplier {
                 recordKeyEnd,
                 scratch.writeBytes(payload, fields.getOffset(), fields.getRemaining()),
                 header.getTime());
+        if (offlineOutput != null) {
+            offlineOutput.acceptReason(verdict.reason());
+        }
 
         ByteWriter answer = sink == null ? null : sink.beginAnswer();
         if (answer != null) {
@@ -236,6 +242,9 @@ public class DecisionApplier {
     private void storeGuardedEvent(byte[] payload, int keyStart, int keyEnd, ByteWriter value, long eventTime) {
         records.beginRecord(payload, keyStart, keyEnd - keyStart).writeBytes(value.getArray(), 0, value.getSize());
         records.endRecord();
+        if (offlineOutput != null) {
+            return;
+        }
         FeedRecord.writeEventPrefix(payload, keyStart, keyEnd, feed.beginOutcome(streamId))
                 .writeBytes(value.getArray(), 0, value.getSize());
         endGuardedOutcome(feed, streamId, eventTime);

@@ -75,6 +75,11 @@ public final class EntryApplier {
         components.outbox().completeEntry(components.progress().getOffset());
     }
 
+    /** Must follow {@link PartitionWindows#makeOffline}. */
+    public void renewAppliers() {
+        streams.followSchema();
+    }
+
     /** Adds the inputs of a checkpoint, which are already part of the digest and of a stored chunk. */
     public void replayInputs(ByteReader storedInputs) {
         ByteReader inputs = windows.expandInputs(storedInputs);

@@ -5,6 +5,7 @@ import com.nivaro.velocity.processor.aggregate.Coverage;
 import com.nivaro.velocity.processor.aggregate.EventStatistics;
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
 import com.nivaro.velocity.processor.aggregate.MergedInputs;
+import com.nivaro.velocity.processor.aggregate.OfflineOutput;
 import com.nivaro.velocity.processor.aggregate.OwnKeys;
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.aggregate.ReplayRanges;
@@ -41,6 +42,7 @@ final class EventAggregator {
     private final PartitionWindows windows;
     private final WindowInputLog inputLog;
     private final Outbox outbox;
+    private final @Nullable OfflineOutput offlineOutput;
     private final EventStatistics statistics;
     private final KeyWindows primary;
 
@@ -70,6 +72,7 @@ final class EventAggregator {
         windows = components.windows();
         inputLog = components.inputLog();
         outbox = components.outbox();
+        offlineOutput = windows.findOfflineOutput();
         statistics = windows.getStatistics(stream.id());
         keys = windows.listWindows(stream.id()).toArray(KeyWindows[]::new);
         primary = keys[0];
@@ -216,6 +219,9 @@ final class EventAggregator {
     }
 
     private void recordInput(KeyWindows key, WindowKey value, long time, long logTime) {
+        if (offlineOutput != null) {
+            return;
+        }
         long expiryTime = key.getExpiryTime(time, logTime);
         if (!ownKeys.hasLocalKeyNames()) {
             key.writeEventInput(value, time, inputLog.beginInputs(expiryTime, logTime));
@@ -246,6 +252,10 @@ final class EventAggregator {
     private void addDelta(KeyWindows secondary, int kind) {
         DeltaType type = kind == KeyWindows.KIND_BACKFILL ? DeltaType.BACKFILL : DeltaType.EVENT;
         long keyHash = secondary.hashKey(event);
+        if (offlineOutput != null) {
+            secondary.writeInput(kind, event, offlineOutput.beginDelta(keyHash));
+            return;
+        }
         secondary.writeInput(kind, event, outbox.getDeltaBuffer(progress.getOffset()));
         outbox.endDelta(type, keyHash, progress.getOffset());
     }

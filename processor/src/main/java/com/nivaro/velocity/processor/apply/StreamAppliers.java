@@ -48,6 +48,9 @@ public final class StreamAppliers {
                 .map(stream -> new LocalKeyPrefetcher(stream, components.windows()))
                 .toArray(LocalKeyPrefetcher[]::new);
         plainAppendsByStream = new PlainAppends[streams.size()];
+        if (components.windows().findOfflineOutput() != null) {
+            return;
+        }
         for (StreamDefinition stream : streams) {
             plainAppendsByStream[stream.id()] = PlainAppends.create(
                     stream,

@@ -1,9 +1,9 @@
 package com.nivaro.velocity.processor.window.record;
 
-import com.nivaro.velocity.processor.window.TextWords;
 import com.nivaro.velocity.processor.window.AggregateTable;
 import com.nivaro.velocity.processor.window.EntryCursor;
 import com.nivaro.velocity.processor.window.KeyRecords;
+import com.nivaro.velocity.processor.window.TextWords;
 import com.nivaro.velocity.processor.window.WindowKey;
 import com.nivaro.velocity.processor.window.WindowStore;
 import com.nivaro.velocity.processor.window.tree.Prefetcher;
@@ -164,6 +164,11 @@ public final class RecordStore implements KeyRecords {
         double share =
                 (double) section.storedBytes * section.countCells(column) / cellCount / Math.max(1, contentBytes);
         return column.table().getUsedBytes() + Math.round(share * table.allocator.getUsedBytes());
+    }
+
+    /** Trades the memory of expired rows for fewer visits, where log time runs far faster than the clock. */
+    public void slowSweeps() {
+        sweeper.slowPasses();
     }
 
     /** Makes the next sweeps visit every record. */

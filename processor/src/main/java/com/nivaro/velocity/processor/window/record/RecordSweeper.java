@@ -25,6 +25,8 @@ final class RecordSweeper {
     private final Prefetcher prefetcher;
     private final RecordCursor cursor = new RecordCursor();
     private final RecordCursor.Visitor visitor = this::visitRecord;
+    private double idlePassMillis = IDLE_PASS_MILLIS;
+    private int visitedBytesPerFreedByte = VISITED_BYTES_PER_FREED_BYTE;
     private long passMillis = Long.MAX_VALUE;
     private long sweepLogTime;
     private double dueVisitCount;
@@ -38,6 +40,12 @@ final class RecordSweeper {
 
     void setShortestWindow(long windowMillis) {
         passMillis = Math.max(MIN_PASS_MILLIS, windowMillis / PASSES_PER_WINDOW);
+    }
+
+    /** A pass then keeps its pace only while it frees half of the bytes, and otherwise takes a month. */
+    void slowPasses() {
+        idlePassMillis = 8 * IDLE_PASS_MILLIS;
+        visitedBytesPerFreedByte = 2;
     }
 
     /** Makes a whole pass due. */
@@ -54,7 +62,7 @@ final class RecordSweeper {
             double elapsedMillis = (double) (logTime - sweepLogTime);
             dueVisitCount = Math.min(keyCount, dueVisitCount + keyCount * elapsedMillis / (double) passMillis);
             double idleVisitsPerMillisecond =
-                    keyCount / IDLE_PASS_MILLIS + RecordCursor.PREFETCHED_TAG_COUNT / (double) passMillis;
+                    keyCount / idlePassMillis + RecordCursor.PREFETCHED_TAG_COUNT / (double) passMillis;
             allowedVisitCount = Math.min(keyCount, allowedVisitCount + elapsedMillis * idleVisitsPerMillisecond);
         }
         sweepLogTime = logTime;
@@ -85,6 +93,6 @@ final class RecordSweeper {
 
     private void visitRecord(int hash, int id) {
         dueVisitCount--;
-        allowedVisitCount += VISITED_BYTES_PER_FREED_BYTE * store.sweepRecord(hash, id, sweepLogTime) - 1;
+        allowedVisitCount += visitedBytesPerFreedByte * store.sweepRecord(hash, id, sweepLogTime) - 1;
     }
 }

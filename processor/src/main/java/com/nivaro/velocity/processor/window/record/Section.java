@@ -158,7 +158,7 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
                 && recordLength <= MAX_UNSPILLED_RECORD_BYTES;
     }
 
-    /** A cutoff that is up to a second old only delays the freeing of entries. */
+    /** A cutoff that is up to a minute old only delays the freeing of entries. */
     final long getRetentionCutoff(long logTime) {
         if (logTime < retentionStart || logTime >= retentionEnd) {
             computeRetentionCutoff(logTime);
@@ -300,7 +300,7 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
 
     private void computeRetentionCutoff(long logTime) {
         retentionStart = logTime;
-        retentionEnd = logTime + Math.clamp(window.getTypicalLengthMillis() / 64, 1, 1000);
+        retentionEnd = logTime + Math.clamp(window.getTypicalLengthMillis() / 64, 1, 60_000);
         retentionCutoff = Long.MAX_VALUE;
         for (RecordColumn column : columns) {
             retentionCutoff = Math.min(retentionCutoff, column.computeRetentionCutoff(logTime));
