@@ -426,7 +426,11 @@ public final class ColumnStore implements AutoCloseable {
     }
 
     void loadResults(WindowKey key, long asOf) {
-        store.read(key, asOf, results);
+        if (replayedValues.length == 0) {
+            store.beginAccess();
+        } else {
+            store.read(key, asOf, results);
+        }
         loadTableResults(key, asOf);
         resultKey = key;
         resultKeySerial = key.getSerial();

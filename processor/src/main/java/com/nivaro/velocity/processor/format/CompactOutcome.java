@@ -49,7 +49,7 @@ public record CompactOutcome(byte[] array, int decisionIndex, int flags, int rea
                 .writeVarLong(body.decisionIndex())
                 .writeByte((hasDefaults ? FLAG_DEFAULT_PARAMETERS : 0) | (hasNamedId ? FLAG_NAMED_ID : 0));
         int sentLength = body.array().length - body.parametersOffset();
-        writer.writeString(reason)
+        (reason.isEmpty() ? writer.writeByte(0) : writer.writeString(reason))
                 .writeVarLong(sentLength)
                 .writeBytes(body.array(), body.parametersOffset(), sentLength);
         int prefixOffset = SizePrefix.beginContent(writer);

@@ -36,6 +36,9 @@ public final class FieldValues {
     private byte[] overlayArray = {};
     private long loadCount = 1;
 
+    /** The flags of all fields that have been stored or removed since the last load. */
+    private long changedFlags;
+
     public FieldValues(List<FieldDefinition> definitions) {
         fields = definitions.toArray(FieldDefinition[]::new);
         slots = new long[SLOT_LONGS * fields.length];
@@ -55,11 +58,13 @@ public final class FieldValues {
     /** Leaves only the defaults. */
     void clearFields() {
         loadCount++;
+        changedFlags = 0;
     }
 
     void setNumber(int id, long number) {
         slots[SLOT_LONGS * id + VALUE] = number;
         slots[SLOT_LONGS * id + LOAD_NUMBER] = loadCount;
+        changedFlags |= slots[SLOT_LONGS * id + FLAGS];
     }
 
     /** Adds further fields, at most once after a load. */
@@ -77,6 +82,7 @@ public final class FieldValues {
         for (FieldDefinition field : fields) {
             if (field.keyIndex() == keyIndex) {
                 slots[SLOT_LONGS * field.id() + LOAD_NUMBER] = -loadCount;
+                changedFlags |= slots[SLOT_LONGS * field.id() + FLAGS];
             }
         }
     }
@@ -168,10 +174,8 @@ public final class FieldValues {
 
     /** Writes the present values of the mutable fields, including defaults. */
     public ByteWriter writeMutableFields(ByteWriter writer) {
-        for (int id = 0; id < fields.length; id++) {
-            if (hasFlag(id, FLAG_MUTABLE) && (isStored(id) || isRemoved(id))) {
-                return writeEachMutableField(writer);
-            }
+        if ((changedFlags & FLAG_MUTABLE) != 0) {
+            return writeEachMutableField(writer);
         }
         if (mutableDefaults == null) {
             mutableDefaults = writeEachMutableField(new ByteWriter()).toByteArray();

@@ -48,20 +48,27 @@ public abstract class AggregateTable implements AutoCloseable {
         entries = trees.getEntries();
     }
 
-    /** Loads the entries of these keys into the cache. Each step loads what the one before it has located, in all tables at once. */
+    /**
+     * Loads the entries of these keys into the cache. Each step loads what the one before it has located, in all tables at once.
+     * It may reorder {@code tables}.
+     */
     public static void prefetchKeys(AggregateTable[] tables, int[] hashes, int hashCount, Prefetcher prefetcher) {
-        for (KeyTable.PrefetchStep step : KeyTable.PREFETCH_STEPS) {
-            for (AggregateTable table : tables) {
-                if (table.trees.getKeys().getKeyCount() > 0) {
-                    table.trees.prefetchKeys(step, hashes, hashCount, prefetcher);
-                }
+        int usedCount = 0;
+        for (int index = 0; index < tables.length; index++) {
+            AggregateTable table = tables[index];
+            if (table.allocator.getUsedBytes() > 0 && table.trees.getKeys().getKeyCount() > 0) {
+                tables[index] = tables[usedCount];
+                tables[usedCount++] = table;
+            }
+        }
+        for (int step = 0; step < KeyTable.PREFETCH_STEPS.size(); step++) {
+            for (int index = 0; index < usedCount; index++) {
+                tables[index].trees.prefetchKeys(KeyTable.PREFETCH_STEPS.get(step), hashes, hashCount, prefetcher);
             }
             prefetcher.drainQueue();
         }
-        for (AggregateTable table : tables) {
-            if (table.trees.getKeys().getKeyCount() > 0) {
-                table.prefetchEntryBlocks(hashCount, prefetcher);
-            }
+        for (int index = 0; index < usedCount; index++) {
+            tables[index].prefetchEntryBlocks(hashCount, prefetcher);
         }
         prefetcher.drainQueue();
     }

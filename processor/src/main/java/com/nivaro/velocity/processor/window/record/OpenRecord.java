@@ -44,7 +44,7 @@ final class OpenRecord implements AutoCloseable {
         if (key.getSerial() == keySerial && key == openKey) {
             return true;
         }
-        int foundId = table.index.findKey(key.getHash(), key);
+        int foundId = table.findKey(key);
         if (foundId == NO_ID) {
             keySerial = 0;
             return false;

@@ -97,6 +97,14 @@ final class RecordTable implements AutoCloseable {
         return allocator.getAddressOfId(id);
     }
 
+    /** Returns the id of a key, or {@link KeyIndex#NO_ID}. The first record of its hash needs no virtual call. */
+    int findKey(WindowKey key) {
+        int id = index.findKey(key.getHash(), null);
+        return id == NO_ID || (prefixFieldCount == 0 ? hasWholeKey(id, key) : hasDividedKey(id, key))
+                ? id
+                : index.findKey(key.getHash(), key);
+    }
+
     int allocateRecord(int blockBytes) {
         return allocator.getId(blocks.allocateBlock(blockBytes));
     }

@@ -47,6 +47,9 @@ public final class SlabAllocator implements AutoCloseable {
     /** Per size class, the last result of {@link #selectSlab} while it has a free block. */
     private final @Nullable Slab[] currentSlabs = new Slab[SIZE_CLASS_COUNT];
 
+    /** Repeats what the slabs say, in an array that stays in the cache. It may have an empty slab. */
+    private final BitSet sparseSlabs = new BitSet(0);
+
     private long[] addressBySlab = {};
     private long allocatedBytes;
     private long usedBytes;
@@ -72,6 +75,9 @@ public final class SlabAllocator implements AutoCloseable {
         int blockBytes;
         int blockCount;
         int usedBlockCount;
+
+        /** The slab is sparse with fewer used blocks. */
+        int minDenseBlockCount;
 
         /** The address of a freed block, which holds the address of the next; 0 ends the list. */
         long freeListHead;
@@ -106,7 +112,10 @@ public final class SlabAllocator implements AutoCloseable {
         } else {
             slab.freeListHead = RawMemory.getLong(address);
         }
-        if (++slab.usedBlockCount == slab.blockCount) {
+        if (++slab.usedBlockCount == slab.minDenseBlockCount) {
+            sparseSlabs.clear(slab.index);
+        }
+        if (slab.usedBlockCount == slab.blockCount) {
             ensurePartialSlabs(slab.blockBytes).clear(slab.index);
             currentSlabs[sizeClass] = null;
         }
@@ -119,6 +128,9 @@ public final class SlabAllocator implements AutoCloseable {
         RawMemory.putLong(address, slab.freeListHead);
         slab.freeListHead = address;
         usedBytes -= slab.blockBytes;
+        if (slab.usedBlockCount == slab.minDenseBlockCount) {
+            sparseSlabs.set(slab.index);
+        }
         if (slab.usedBlockCount-- == slab.blockCount) {
             ensurePartialSlabs(slab.blockBytes).set(slab.index);
             currentSlabs[getSizeClass(slab.blockBytes)] = null;
@@ -153,9 +165,9 @@ public final class SlabAllocator implements AutoCloseable {
      * that grow leave gaps in the slabs of their earlier classes, which no other class can use.
      */
     public boolean isInSparseSlab(int id) {
-        Slab slab = slabs.get(getSlabIndex(id));
-        return slab.usedBlockCount < slab.blockCount - slab.blockCount / SPARSE_SLAB_DIVISOR
-                && ensurePartialSlabs(slab.blockBytes).nextSetBit(0) < slab.index;
+        int slabIndex = getSlabIndex(id);
+        return sparseSlabs.get(slabIndex)
+                && ensurePartialSlabs(slabs.get(slabIndex).blockBytes).nextSetBit(0) < slabIndex;
     }
 
     /** Returns the fraction of all possible slabs that the blocks would fill. */
@@ -210,6 +222,8 @@ public final class SlabAllocator implements AutoCloseable {
         emptySlabs.clear(slab.index);
         slab.blockBytes = blockBytes;
         slab.blockCount = slab.byteCount / blockBytes;
+        slab.minDenseBlockCount = slab.blockCount - slab.blockCount / SPARSE_SLAB_DIVISOR;
+        sparseSlabs.set(slab.index);
         slab.freeListHead = 0;
         getChunk(slab).usedSlabCount++;
         ensurePartialSlabs(blockBytes).set(slab.index);
