@@ -124,6 +124,8 @@ public final class FeatureColumns {
         for (int index = 0, count = reader.readCount(); index < count; index++) {
             if (AggregateValues.tryReadLongTag(reader)) {
                 row.setNumber(firstColumn + index, reader.readSignedVarLong());
+            } else if (AggregateValues.tryReadDoubleTag(reader)) {
+                row.setDouble(firstColumn + index, Double.longBitsToDouble(reader.readLong()));
             } else {
                 setOtherFeature(keys.get(setIndex).aggregates().get(index), firstColumn + index, row);
             }
@@ -133,7 +135,6 @@ public final class FeatureColumns {
     private void setOtherFeature(AggregateDefinition aggregate, int column, Row row) {
         switch (AggregateValues.read(reader)) {
             case null -> {}
-            case Double number -> row.setDouble(column, number);
             case Boolean flag -> row.setNumber(column, flag ? 1 : 0);
             case String text ->
                 row.setText(column, isHash(aggregate) ? new String(hashPrefix, StandardCharsets.UTF_8) + text : text);

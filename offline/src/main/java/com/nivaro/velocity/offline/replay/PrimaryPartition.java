@@ -12,6 +12,7 @@ import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * One thread at a time may call it.
  */
 final class PrimaryPartition implements AutoCloseable {
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record Step(ReplayRow row, PreparedWrite write, byte[][] recordKeys) {}
+
     private final OfflinePartition partition;
     private final PartitionState state;
     private final ReplayRecords records;
@@ -37,19 +41,13 @@ final class PrimaryPartition implements AutoCloseable {
 
     /** {@code rows} are this partition's, in order. */
     void applyRows(List<ReplayRow> rows) throws IOException {
-        List<@Nullable PreparedWrite> writes = prepareWrites(rows);
-        records.loadRecords(writes);
-        for (int start = 0; start < rows.size(); start += OfflinePartition.GROUP_SIZE) {
-            int end = Math.min(rows.size(), start + OfflinePartition.GROUP_SIZE);
-            for (int index = start; index < end; index++) {
-                keys.prefetchKeys(rows.get(index), partition.getWindows());
-            }
-            for (int index = start; index < end; index++) {
-                PreparedWrite write = writes.get(index);
-                if (write != null) {
-                    applyRow(rows.get(index), write);
-                }
-            }
+        List<Step> steps = prepareSteps(rows);
+        records.loadRecords(listRecordKeys(steps));
+        for (int start = 0; start < steps.size(); start += OfflinePartition.GROUP_SIZE) {
+            List<Step> group = steps.subList(start, Math.min(steps.size(), start + OfflinePartition.GROUP_SIZE));
+            records.prefetchRecords(listRecordKeys(group));
+            group.forEach(step -> keys.prefetchKeys(step.row, partition.getWindows()));
+            group.forEach(this::applyStep);
         }
         partition.sweepWindows();
         records.storeRecordsIfDue();
@@ -61,28 +59,34 @@ final class PrimaryPartition implements AutoCloseable {
         partition.close();
     }
 
-    /** Returns null for a row that it has rejected. */
-    private List<@Nullable PreparedWrite> prepareWrites(List<ReplayRow> rows) {
-        List<@Nullable PreparedWrite> writes = new ArrayList<>(rows.size());
+    private static List<byte[]> listRecordKeys(List<Step> steps) {
+        List<byte[]> recordKeys = new ArrayList<>(3 * steps.size());
+        steps.forEach(step -> Collections.addAll(recordKeys, step.recordKeys));
+        return recordKeys;
+    }
+
+    /** A row that it rejects has no step. */
+    private List<Step> prepareSteps(List<ReplayRow> rows) {
+        List<Step> steps = new ArrayList<>(rows.size());
         for (ReplayRow row : rows) {
             partition.start(row.logTime);
-            PreparedWrite write = null;
             try {
                 reader.wrap(row.body);
-                write = row.type == FrameType.APPEND
+                PreparedWrite write = row.type == FrameType.APPEND
                         ? state.prepareOfflineAppend(reader)
                         : state.prepareWrite(row.type, reader);
+                steps.add(new Step(row, write, write.getRecordKeys()));
             } catch (VelocityException rejection) {
                 row.rejection = rejection;
             }
-            writes.add(write);
         }
-        return writes;
+        return steps;
     }
 
-    private void applyRow(ReplayRow row, PreparedWrite firstWrite) {
-        PreparedWrite write = firstWrite;
-        byte[] @Nullable [] stored = records.findRecords(write.getRecordKeys());
+    private void applyStep(Step step) {
+        ReplayRow row = step.row;
+        PreparedWrite write = step.write;
+        byte[] @Nullable [] stored = records.findRecords(step.recordKeys);
         for (PreparedWrite next = write.findSuccessor(stored); next != null; next = write.findSuccessor(stored)) {
             write = next;
             stored = records.findRecords(write.getRecordKeys());

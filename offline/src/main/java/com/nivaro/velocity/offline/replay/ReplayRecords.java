@@ -4,14 +4,12 @@ import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.record.RecordCursor;
 import com.nivaro.velocity.processor.record.RecordGeneration;
-import com.nivaro.velocity.processor.request.PreparedWrite;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
 import com.nivaro.velocity.storage.checkpoint.PartitionStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -54,20 +52,15 @@ final class ReplayRecords implements AutoCloseable {
         maxRecentBytes = shareBytes / 2 + shareBytes / 2 * partition / partitionCount;
     }
 
-    /** Reads the stored records of {@code writes} at once. They stay valid until {@link #storeRecordsIfDue}. */
-    void loadRecords(List<@Nullable PreparedWrite> writes) throws IOException {
+    /** Reads the stored records of {@code recordKeys} at once. They stay valid until {@link #storeRecordsIfDue}. */
+    void loadRecords(List<byte[]> recordKeys) throws IOException {
         loadedRecords.clear();
         if (store == null) {
             return;
         }
-        List<byte[]> keys = new ArrayList<>(writes.size());
-        for (PreparedWrite write : writes) {
-            for (byte[] key : write == null ? new byte[0][] : write.getRecordKeys()) {
-                if (!RecordKeys.isStateKey(key, 0)) {
-                    keys.add(key);
-                }
-            }
-        }
+        List<byte[]> keys = recordKeys.stream()
+                .filter(key -> !RecordKeys.isStateKey(key, 0))
+                .toList();
         boolean[] matches = store.queryFilter(keys);
         List<byte[]> matchingKeys = IntStream.range(0, keys.size())
                 .filter(index -> matches[index])
@@ -80,6 +73,13 @@ final class ReplayRecords implements AutoCloseable {
                 loadedRecords.put(ByteBuffer.wrap(key), value);
             }
         }
+    }
+
+    /** Announces that {@link #findRecords} follows soon, so that the cache misses of these keys overlap. */
+    void prefetchRecords(List<byte[]> keys) {
+        long[] hashes = new long[keys.size()];
+        Arrays.setAll(hashes, index -> state.hashRecordKey(keys.get(index)));
+        state.findRecentRecords(keys, hashes, new byte[keys.size()][]);
     }
 
     /** Returns the current value of each key, or null. */

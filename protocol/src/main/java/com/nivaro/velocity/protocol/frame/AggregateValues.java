@@ -89,11 +89,12 @@ public final class AggregateValues {
 
     /** Consumes the tag of the next value if that is a {@code signed} integer without a mark, and returns whether it is. */
     public static boolean tryReadLongTag(ByteReader reader) {
-        boolean isLong = reader.hasRemaining() && reader.getArray()[reader.getOffset()] == TAG_INT64;
-        if (isLong) {
-            reader.readByte();
-        }
-        return isLong;
+        return tryReadTag(reader, TAG_INT64);
+    }
+
+    /** Like {@link #tryReadLongTag}, for the {@code i64} bits of a double. */
+    public static boolean tryReadDoubleTag(ByteReader reader) {
+        return tryReadTag(reader, TAG_DOUBLE);
     }
 
     /** Converts a 128-bit two's complement integer. */
@@ -112,6 +113,14 @@ public final class AggregateValues {
             case TAG_DROPPED -> new Dropped();
             default -> readValue(tag, reader);
         };
+    }
+
+    private static boolean tryReadTag(ByteReader reader, int tag) {
+        boolean isNext = reader.hasRemaining() && reader.getArray()[reader.getOffset()] == tag;
+        if (isNext) {
+            reader.readByte();
+        }
+        return isNext;
     }
 
     private static @Nullable Object readValue(int tag, ByteReader reader) {
