@@ -17,7 +17,7 @@ import com.nivaro.velocity.storage.history.segment.block.BlockFile;
  * @param startOffset its first versions of events have log offsets from here to below {@code endOffset}
  * @param dictionaryId the dictionary of a segment of events, unless it has been rewritten with inline texts
  * @param firstBlockNumber the number of its first page among the segments of that dictionary. A rewritten segment without links has its number of block addresses here.
- * @param linkedPageCount the number of block addresses of a rewritten segment whose links are valid, and otherwise 0
+ * @param linkedPageCount the number of block addresses of a segment that only purges have rewritten, and otherwise 0
  */
 public record Segment(
         BlockFile file,
@@ -79,7 +79,7 @@ public record Segment(
         return isRewritten() ? firstBlockNumber : file.getEndPage();
     }
 
-    /** Returns whether its rows lead to the earlier blocks of their keys. */
+    /** Returns whether its rows have their original form, links and sort keys, which holds unless expiry has rewritten it. */
     boolean hasLinks() {
         return !isRewritten() || linkedPageCount > 0;
     }
@@ -170,7 +170,7 @@ public record Segment(
 
     /** The new file keeps the dictionary, and all rows of each key that it has, so links stay valid. */
     Segment withPurgedFile(BlockFile newFile, long newRecordCount) {
-        if (kind != SegmentKind.EVENTS || !hasLinks()) {
+        if (!hasLinks()) {
             return withRewrittenFile(newFile, newRecordCount, true);
         }
         return new Segment(

@@ -155,7 +155,8 @@ public record SegmentState(
                     || segment.id() >= nextFileId
                     || hasDictionary != (segment.kind() == SegmentKind.EVENTS && !hasInlineTexts)
                     || (segment.isRewritten() && !segment.isSealed())
-                    || (segment.linkedPageCount() > 0 && !(segment.isRewritten() && hasDictionary))
+                    || (segment.linkedPageCount() > 0
+                            && (!segment.isRewritten() || (segment.kind() == SegmentKind.EVENTS && !hasDictionary)))
                     || segment.file().pageCount() >= 1 << BlockAddress.PAGE_BITS
                     || segment.getEndBlockNumber() < 0) {
                 throw new MalformedDataException(

@@ -71,11 +71,11 @@ public final class SegmentTail implements Closeable {
         }
     }
 
-    /** Returns false if the tail has rows whose lifetime an append would change: rewritten or migrated ones. */
+    /** Returns false if the tail has rows whose lifetime an append would change: migrated ones, or those that expiry has rewritten. */
     public boolean canBeAppended() throws IOException {
         for (Range range : rangesBySeries.values()) {
             Segment first = range.segments.getFirst();
-            if (range.segments.stream().anyMatch(Segment::isRewritten)
+            if (!range.segments.stream().allMatch(Segment::hasLinks)
                     || (first.kind() == SegmentKind.PERMANENT
                             && first.createdTime() == Segment.UNKNOWN_TIME
                             && readSortKey(first, range.firstPage) == 0)) {
@@ -184,8 +184,10 @@ public final class SegmentTail implements Closeable {
             visitor.beginSegment(segment);
             try (TextSource texts = context.loadTexts(state, segment, pacer)) {
                 context.blocks().visitBlocks(segment.file(), firstPage, pacer, block -> {
-                    for (GroupDecoder group : GroupDecoder.openGroups(block.openContent(), texts)) {
-                        visitGroup(group);
+                    for (PackedBlocks.Item item : PackedBlocks.listItems(segment, block)) {
+                        for (GroupDecoder group : GroupDecoder.openGroups(item.groups(), texts)) {
+                            visitGroup(group);
+                        }
                     }
                     if (hasReachedNewEvents) {
                         visitor.allowResumption();
