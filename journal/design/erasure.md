@@ -46,6 +46,18 @@ a new event needs a time after the erasure. That was not tried.
 | The log | Zero the free files, or delete all files once | Delete. A recycled segment in use also has old entries after its end |
 | Earlier backups | A list of tombstones in the target, or those of its newest backup and log | The latter, which needs no format and no writer. A target knows only the erasures up to its last backup in either case |
 
+A purge of 30 keys with a row in every segment, after 6 million events at 40,000/s, on three nodes that shared 4 CPUs of a loaded machine, beside 5,000 verified events per second:
+
+| Phase | Time |
+|---|---|
+| Until the first rewrite, with windows of 5 minutes and a checkpoint every minute | 7 min 21 s |
+| Rewriting about 300 MB of segments and dictionaries on each node, all on one disk | 19 to 20 s |
+| Until every log was replaced, which waits for the next checkpoint of each partition | 1 min 53 s |
+
+The generator found no violation and got no error. The machine was too busy to show what a purge adds to latency.
+
+The first version made a purged segment unfit for a [catch-up by records](catch-up.md), as expiry's rewrite does. A series without later records would then have turned every catch-up into a full copy.
+
 ## Cost
 
 CPU time of one thread, with UUIDs as keys, as the range of two rounds after a warm-up:

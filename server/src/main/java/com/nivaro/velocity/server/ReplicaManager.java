@@ -29,7 +29,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,12 +39,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicaManager implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaManager.class);
-
-    /**
-     * The log keeps the entries of a deleted replica until it overwrites them, and this node learns of no later erasure there. So the
-     * log is purged this long after a deletion, and after a start, which may have followed one. The delay lets a rebalance end first.
-     */
-    private static final long LOG_PURGE_DELAY_NANOS = TimeUnit.HOURS.toNanos(12);
 
     /** What the replicas of a node share. */
     record Storage(
@@ -70,8 +63,7 @@ final class ReplicaManager implements AutoCloseable {
 
     private final AtomicBoolean isUpdateQueued = new AtomicBoolean();
     private volatile ClusterLayout layout;
-    private boolean isLogPurgeScheduled = true;
-    private long logPurgeNanos = MonotonicClock.nanoTime() + LOG_PURGE_DELAY_NANOS;
+    private final LogPurgeSchedule logPurges = new LogPurgeSchedule(MonotonicClock.nanoTime());
 
     ReplicaManager(NetworkContext context, Storage storage, List<ShardThread> shards) {
 
@@ -129,8 +121,8 @@ final class ReplicaManager implements AutoCloseable {
 
     private void updateReplicas() {
         stoppedPartitions.removeIf(this::tryDeleteFiles);
-        if (isLogPurgeScheduled && MonotonicClock.nanoTime() - logPurgeNanos >= 0) {
-            isLogPurgeScheduled = false;
+        if (logPurges.tryStartPurge(
+                MonotonicClock.nanoTime(), storage.log.getWrittenBytes(), storage.log.getSizeLimitBytes())) {
             storage.log.beginPurge();
         }
         ClusterLayout current = layout;
@@ -180,10 +172,7 @@ final class ReplicaManager implements AutoCloseable {
             return false;
         }
         LOGGER.info("node {} has deleted its replica of partition {}", config.nodeId(), partition);
-        if (!isLogPurgeScheduled) {
-            isLogPurgeScheduled = true;
-            logPurgeNanos = MonotonicClock.nanoTime() + LOG_PURGE_DELAY_NANOS;
-        }
+        logPurges.recordDeletion();
         shardsByPartition.remove(partition);
         deletingPartitions.remove(partition);
         return true;

@@ -46,6 +46,12 @@ public final class FeedRecord {
         return value.length > 0 && value[0] == EVENT_VERSION;
     }
 
+    /** Returns whether the value, which is neither a span nor erased, has the outcome of a guarded append. */
+    public static boolean isOfAppend(byte[] value) {
+        return findEventKey(value) != null
+                || OutcomeRecord.getSentBody(value).readIdempotencyKey().isEmpty();
+    }
+
     static boolean isSpan(byte[] value) {
         return value.length > 0 && value[0] == SPAN_VERSION;
     }

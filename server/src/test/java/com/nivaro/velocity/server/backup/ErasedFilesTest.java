@@ -8,6 +8,8 @@ import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.ListRequest;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.processor.format.OutcomeRecord;
+import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.ShardStatus;
 import com.nivaro.velocity.protocol.VelocityException;
@@ -15,6 +17,8 @@ import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.restore.NodeRestore;
 import com.nivaro.velocity.server.restore.RestoreSelection;
 import com.nivaro.velocity.server.restore.StoredBackups;
+import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
+import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -122,6 +126,9 @@ final class ErasedFilesTest {
             cluster.stopAllNodes();
             assertThat(SEARCH.findFiles(directory.resolve("source"))).isEmpty();
             assertThat(SEARCH.findFiles(laterBackups)).isEmpty();
+            assertThat(countErasedFeedRecords(directory.resolve("source/data-1/state")))
+                    .as("the refund and the change of the limit")
+                    .isEqualTo(2);
         }
 
         try (InProcessCluster restored = restoreCluster(new StoredBackups(laterBackups).openBackup(null), "restored");
@@ -236,6 +243,22 @@ final class ErasedFilesTest {
             client.checkpoint();
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(300));
         }
+    }
+
+    private static long countErasedFeedRecords(Path stateDirectory) throws IOException {
+        List<Integer> partitions = CheckpointStorage.listPartitions(stateDirectory);
+        List<byte[]> keys = IntStream.range(0, CARD_COUNT * EVENTS_PER_CARD)
+                .mapToObj(index -> RecordKeys.createFeedKey(0, index))
+                .toList();
+        long recordCount = 0;
+        try (var storage = new CheckpointStorage(stateDirectory, CheckpointOptions.createUnpaced(partitions.size()))) {
+            for (int partition : partitions) {
+                recordCount += storage.openPartition(partition).readRecords(keys).stream()
+                        .filter(value -> value != null && OutcomeRecord.isErased(value))
+                        .count();
+            }
+        }
+        return recordCount;
     }
 
     private static List<String> listCards() {

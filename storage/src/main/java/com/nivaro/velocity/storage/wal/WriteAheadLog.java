@@ -118,6 +118,10 @@ public final class WriteAheadLog implements AutoCloseable {
         return segments.getSizeLimitBytes();
     }
 
+    public long getWrittenBytes() {
+        return writer.getWrittenBytes();
+    }
+
     public long getDiskBytes() {
         return segments.getDiskBytes();
     }

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.history.segment;
 
+import com.nivaro.velocity.processor.format.FeedRecord;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.format.Tombstones;
@@ -135,12 +136,12 @@ public final class SegmentPurger {
         }
     }
 
-    /** The erased outcomes follow as a group of their own, so that their idempotency keys stay in use. */
+    /** The erased outcomes follow as a group of their own. */
     private void filterGroup(GroupDecoder group, BitSet erasedRows) throws IOException {
         var copier = new GroupCopier(group);
         for (int row = 0; row < group.getRowCount(); row++) {
             if (erasedRows.get(row)) {
-                deletedCount += (tryReplaceOutcome(group, row) ? 0 : 1) + (group.hasFeedRecord(row) ? 1 : 0);
+                deletedCount += tryReplaceOutcome(group, row) ? 0 : group.hasFeedRecord(row) ? 2 : 1;
             } else {
                 copier.copyRow(row);
             }
@@ -152,23 +153,42 @@ public final class SegmentPurger {
             markOrdinals(group.openCopy(new ByteReader(content.getArray(), 0, length)));
             groups.writeBytes(content.getArray(), 0, length);
         }
+        writeReplacements();
+    }
+
+    /** Keeps the idempotency key of a decision in use, and lets the feed tell its outcome from that of an expired append. */
+    private boolean tryReplaceOutcome(GroupDecoder group, int row) throws IOException {
+        byte[] key = readKey(group, row, false);
+        if (!RecordKeys.isOutcomeKey(key) && !RecordKeys.isFeedKey(key)) {
+            return false;
+        }
+        byte[] outcome = readValue(group, row);
+        if (FeedRecord.isOfAppend(outcome)) {
+            return false;
+        }
+        byte[] value = OutcomeRecord.encodeErasedValue(outcome);
+        addReplacement(key, value);
+        if (group.hasFeedRecord(row)) {
+            addReplacement(readKey(group, row, true), value);
+        }
+        return true;
+    }
+
+    private void addReplacement(byte[] key, byte[] value) {
+        if (replacements.getBuffer().isFull()) {
+            writeReplacements();
+        }
+        if (!parser.tryAddRow(replacements, key, 0, key.length, value, 0, value.length)) {
+            parser.addRawRow(replacements, key, 0, key.length, value, 0, value.length);
+        }
+    }
+
+    private void writeReplacements() {
         if (replacements.getBuffer().getRowCount() > 0) {
             replacements.encodeTexts(null);
             replacements.getBuffer().writeSingleGroup(groups);
             replacements.getBuffer().clearRows();
         }
-    }
-
-    private boolean tryReplaceOutcome(GroupDecoder group, int row) throws IOException {
-        byte[] key = readKey(group, row);
-        if (!RecordKeys.isOutcomeKey(key)) {
-            return false;
-        }
-        byte[] value = OutcomeRecord.encodeErasedValue(readValue(group, row));
-        if (!parser.tryAddRow(replacements, key, 0, key.length, value, 0, value.length)) {
-            parser.addRawRow(replacements, key, 0, key.length, value, 0, value.length);
-        }
-        return true;
     }
 
     private BitSet findErasedRows(GroupDecoder group) throws IOException {
@@ -186,7 +206,7 @@ public final class SegmentPurger {
         if (dictionary != null && ordinal != Dictionary.NO_ORDINAL) {
             return erasedOrdinals.get(dictionary.requireOrdinal(ordinal));
         }
-        byte[] key = readKey(group, row);
+        byte[] key = readKey(group, row, false);
         if (key.length == 0) {
             return false;
         }
@@ -194,9 +214,9 @@ public final class SegmentPurger {
         return tombstones.coversRecord(key, hasKeyInValue ? readValue(group, row) : key);
     }
 
-    private byte[] readKey(GroupDecoder group, int row) throws IOException {
+    private byte[] readKey(GroupDecoder group, int row, boolean isFeedRecord) throws IOException {
         scratch.clear();
-        group.writeKey(row, false, scratch);
+        group.writeKey(row, isFeedRecord, scratch);
         return scratch.toByteArray();
     }
 
