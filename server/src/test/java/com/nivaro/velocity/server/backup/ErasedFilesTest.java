@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.client.ClusterStatus;
 import com.nivaro.velocity.client.DecisionRequest;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.ListRequest;
@@ -20,6 +21,7 @@ import com.nivaro.velocity.server.restore.StoredBackups;
 import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
 import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -46,8 +48,11 @@ final class ErasedFilesTest {
     private static final long ERASED_AMOUNT = 987_654_321_987L;
     private static final FileSearch SEARCH =
             new FileSearch(List.of(ERASED_CARD, ERASED_EMAIL, ERASED_NOTE), ERASED_AMOUNT);
-    private static final int CARD_COUNT = 20;
-    private static final int EVENTS_PER_CARD = 150;
+    private static final int CARD_COUNT = 10;
+
+    /** Their ids alone fill a page of a segment. */
+    private static final int EVENTS_PER_CARD = 400;
+
     private static final Duration PURGE_TIMEOUT = Duration.ofMinutes(5);
 
     /** A purge waits for the exact windows, so they are short. */
@@ -109,7 +114,7 @@ final class ErasedFilesTest {
             cluster.stopAllNodes();
             assertThat(SEARCH.findFiles(directory.resolve("source")))
                     .as("the files that have the key before its erasure")
-                    .anyMatch(name -> name.endsWith(".wal"))
+                    .anyMatch(name -> name.contains("/wal/"))
                     .anyMatch(name -> name.contains("/segment-"))
                     .anyMatch(name -> name.contains("/window-"))
                     .anyMatch(name -> name.endsWith("/manifest"));
@@ -173,14 +178,11 @@ final class ErasedFilesTest {
     }
 
     private static void writeHistory(VelocityClient client) {
-        for (int number = 0; number < EVENTS_PER_CARD; number++) {
-            int eventNumber = number;
-            listCards().stream()
-                    .map(card -> client.appendAsync(STREAM, createEvent(card, eventNumber)))
+        for (String card : listCards()) {
+            IntStream.range(0, EVENTS_PER_CARD)
+                    .mapToObj(number -> client.appendAsync(STREAM, createEvent(card, number)))
                     .toList()
                     .forEach(CompletableFuture::join);
-        }
-        for (String card : listCards()) {
             client.decide(STREAM, createRefund(card));
             client.decide(
                     STREAM,
@@ -224,9 +226,7 @@ final class ErasedFilesTest {
             }
         }
         long deadlineNanos = System.nanoTime() + PURGE_TIMEOUT.toNanos();
-        while (!client.getStatus().nodes().stream()
-                .allMatch(
-                        node -> node.reachable() && !node.counters().containsKey(ShardStatus.UNPURGED_ERASURE_COUNT))) {
+        while (!isPurged(client.getStatus())) {
             assertThat(System.nanoTime() < deadlineNanos)
                     .as("every node has purged the key")
                     .isTrue();
@@ -243,6 +243,13 @@ final class ErasedFilesTest {
             client.checkpoint();
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(300));
         }
+    }
+
+    /** A status that is not healthy can lack the counters of a shard. */
+    private static boolean isPurged(ClusterStatus status) {
+        return status.isHealthy()
+                && status.nodes().stream()
+                        .noneMatch(node -> node.counters().containsKey(ShardStatus.UNPURGED_ERASURE_COUNT));
     }
 
     private static long countErasedFeedRecords(Path stateDirectory) throws IOException {
@@ -268,7 +275,7 @@ final class ErasedFilesTest {
     }
 
     private static Event createEvent(String card, int number) {
-        Event event = Event.withId("event-" + number)
+        Event event = Event.withId(createEventId(number))
                 .with("card", card)
                 .with("merchant", "merchant-" + number % 10)
                 .with("email", getEmail(card))
@@ -278,9 +285,14 @@ final class ErasedFilesTest {
 
     private static DecisionRequest createRefund(String card) {
         return DecisionRequest.of("refund", "refund-" + listCards().indexOf(card), card)
-                .withEventId("event-0")
+                .withEventId(createEventId(0))
                 .with("amount", getAmount(card))
                 .with("note", card.equals(ERASED_CARD) ? ERASED_NOTE : "note");
+    }
+
+    private static String createEventId(int number) {
+        return UUID.nameUUIDFromBytes(Integer.toString(number).getBytes(StandardCharsets.UTF_8))
+                .toString();
     }
 
     private static String getEmail(String card) {

@@ -5,7 +5,9 @@ import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.LittleEndian;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.storage.file.ChunkFile;
+import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.history.HistoryState;
 import com.nivaro.velocity.storage.history.segment.InlineGroups;
 import com.nivaro.velocity.storage.history.segment.Segment;
@@ -64,6 +66,15 @@ final class FileSearch {
     private static byte[] decodeFile(Path path) throws IOException {
         byte[] bytes = Files.readAllBytes(path);
         var decoded = new ByteWriter().writeBytes(bytes);
+        try {
+            decodeContent(path, bytes, decoded);
+        } catch (DamagedStoreException | MalformedDataException | IndexOutOfBoundsException _) {
+            // A node that stops can leave the end of a file unwritten.
+        }
+        return decoded.toByteArray();
+    }
+
+    private static void decodeContent(Path path, byte[] bytes, ByteWriter decoded) throws IOException {
         String name = path.getFileName().toString();
         Matcher segmentName = SEGMENT_NAME.matcher(name);
         if (segmentName.matches()) {
@@ -79,7 +90,6 @@ final class FileSearch {
                 decodeBlock(segment.file().tail(), false, decoded);
             }
         }
-        return decoded.toByteArray();
     }
 
     private static HistoryState readHistory(Path manifest) throws IOException {
