@@ -21,7 +21,7 @@ The first design looked simple, but accepting new events of the key was the caus
 - An erasure resets the key's hard limits, so the limit of a day can be spent twice.
 
 The price of a final tombstone is that a returning customer needs a new key, such as a new token. If that has to change, the cheapest way seems to be a generation in the stored key, together with the rule that
-a new event needs a time after the erasure. That was not tried.
+a new event needs a time after the erasure. That was not tried: without such a rule an untimed retry needs the ids, and the generation would have to enter every window, state and composite key on the path of each new event.
 
 ## Other choices
 
@@ -69,6 +69,15 @@ CPU time of one thread, with UUIDs as keys, as the range of two rounds after a w
 | Their section of a checkpoint | 48 KB, 31 to 42 µs | 4.8 MB, 9 to 10 ms |
 
 The shard encoded that section at first. It now passes the immutable list to the checkpoint's thread.
+
+The call itself was timed once on three nodes with six partitions and 100,000 events, which shared four CPUs of a busy machine over loopback. Each cell is the second of two rounds of 500 erasures, as p50 / p99:
+
+| Interface | Without a composite key | With one, so in every partition |
+|---|---|---|
+| Java client | 2.4 / 12 ms | 6.3 / 24 ms |
+| HTTP | 5.3 / 16 ms | 9.7 / 33 ms |
+| Java client, 300 at a time | 14,000 per second | 2,000 per second |
+| `velocity erase`, with the start of its JVM, three runs | 1.8 to 1.9 s | 1.7 to 1.8 s |
 
 ## Wrong guesses
 
