@@ -42,7 +42,7 @@ public final class FeedRecord {
         return hasEvent(value) ? new ByteReader(value, 1, value.length - 1).readSizedBytes() : null;
     }
 
-    public static boolean hasEvent(byte[] value) {
+    private static boolean hasEvent(byte[] value) {
         return value.length > 0 && value[0] == EVENT_VERSION;
     }
 

@@ -179,8 +179,7 @@ final class FeedRead implements PreparedRead {
     private boolean isErasedDecision(byte @Nullable [] value) {
         return value != null
                 && components.erasures().getTombstones().hidesOutcome(value)
-                && OutcomeRecord.computeMaxEventTime(value) == Long.MAX_VALUE
-                && !FeedRecord.hasEvent(value);
+                && (OutcomeRecord.isErased(value) || !FeedRecord.isOfAppend(value));
     }
 
     private int getSpanLevel(int keyIndex) {
