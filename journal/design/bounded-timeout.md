@@ -45,3 +45,20 @@ In the simulator, what the owner receives was delayed, while each node took one 
 |---|---|---|---|---|
 | Before | 16.2; 24.1 ms | 128; 134 | 29.5; 36.6 ms | 37; 46 |
 | After | 17.2; 20.6 ms | 10; 20 | 17.2; 20.9 ms | 10; 20 |
+
+## At peak
+
+One run at 250,000/s from empty state, with all of these changes, on a quiet machine of 32 CPUs. Each cell has both faults of its kind. No request failed, no answer was wrong, and no election was needless.
+
+| Fault | Gap, ms | Late authorizations | Before: the last 8 of the 20 faults above |
+|---|---|---|---|
+| Link slower by 100 ms | 23.7, 23.3 | 2,774, 897 | 29 to 72 ms, for delays of 10 ms to 2 s |
+| Link slower by 18 ms | 16.4, 16.3 | 2,020, 1,558 | |
+| Pause of 1 s | 31.0, 29.9 | 2,598, 2,363 | 30 to 71 ms, for pauses of 30 ms to 10 s |
+| Background pauses of 1% for 5 s | 19.1, 19.1 | 1,664, 4,538 | |
+| Planned stop | 17.4, 10.1 | 468, 0 | |
+| Return | 10.7, 10.6 | 102, 10 | |
+
+Nothing was changed for the return, so its earlier 1.4% in one second, on a host with 1.9% of steal, did not recur and is not explained.
+
+Three nodes and the generator also shared two CPUs of a busy machine, at 8,000/s. Pauses of about 10% of the time for 30 s, 20 s without them, and another 30 s with them had 4, 2 and 0 changes of owner.
