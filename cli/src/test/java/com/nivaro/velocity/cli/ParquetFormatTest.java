@@ -65,7 +65,7 @@ class ParquetFormatTest {
                 .toByteArray();
     }
 
-    /** The second page has every value. */
+    /** A long run of rows has every value. */
     private static boolean hasSparseValue(int index) {
         return index % 3 == 0 || index / 16_384 == 1;
     }

@@ -8,11 +8,11 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.apache.commons.io.function.Uncheck;
+import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnWriteStore;
 import org.apache.parquet.column.ColumnWriter;
 import org.apache.parquet.column.ParquetProperties;
@@ -39,7 +39,7 @@ import org.apache.parquet.schema.Types;
 
 /**
  * Parquet with version 1 pages and Zstandard. A chunk is a row group, whose summary is its metadata with offsets from the
- * chunk's start. The library encodes the metadata and all values but numbers; its own file writer can neither resume nor use several threads.
+ * chunk's start. The library encodes the values and the metadata; its own file writer can neither resume nor use several threads.
  */
 final class ParquetFormat implements TableFormat {
     private static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
@@ -47,23 +47,14 @@ final class ParquetFormat implements TableFormat {
 
     private final List<Column> columns;
     private final Column.Type[] types;
-
-    /** The indexes of the columns that the library writes, and their schema. {@link ParquetNumbers} writes the others. */
-    private final int[] libraryColumns;
-
     private final MessageType schema;
 
     ParquetFormat(List<Column> columns) {
         this.columns = columns;
         types = columns.stream().map(Column::type).toArray(Column.Type[]::new);
         Types.MessageTypeBuilder builder = Types.buildMessage();
-        libraryColumns = IntStream.range(0, types.length)
-                .filter(index -> !isNumber(types[index]))
-                .toArray();
-        for (int index : libraryColumns) {
-            builder.optional(getPrimitiveType(types[index]))
-                    .named(columns.get(index).name());
-        }
+        columns.forEach(
+                column -> builder.optional(getPrimitiveType(column.type())).named(column.name()));
         schema = builder.named(SCHEMA_NAME);
     }
 
@@ -138,10 +129,6 @@ final class ParquetFormat implements TableFormat {
         };
     }
 
-    private static boolean isNumber(Column.Type type) {
-        return type == Column.Type.INT || type == Column.Type.DOUBLE;
-    }
-
     private static PrimitiveTypeName getPrimitiveType(Column.Type type) {
         return switch (type) {
             case STRING -> PrimitiveTypeName.BINARY;
@@ -158,13 +145,10 @@ final class ParquetFormat implements TableFormat {
     }
 
     private final class RowGroupEncoder implements Encoder {
-        private final List<ParquetPages> pagesByColumn =
-                Stream.generate(ParquetPages::new).limit(types.length).toList();
-        private final ParquetNumbers[] numbers;
+        private final Map<ColumnDescriptor, ParquetPages> pagesByColumn = new LinkedHashMap<>();
         private final ColumnWriteStore store;
         private final ColumnWriter[] writers;
         private long rowCount;
-        private int pageRowCount;
 
         RowGroupEncoder() {
             ParquetProperties.Builder properties = ParquetProperties.builder().withSizeStatisticsEnabled(false);
@@ -174,29 +158,15 @@ final class ParquetFormat implements TableFormat {
                 properties.withDictionaryEncoding(column.name(), isText && !column.isUnique());
                 properties.withStatisticsEnabled(column.name(), column.type() == Column.Type.TIMESTAMP);
             }
-            numbers = IntStream.range(0, types.length)
-                    .filter(index -> isNumber(types[index]))
-                    .mapToObj(index -> new ParquetNumbers(index, pagesByColumn.get(index)))
-                    .toArray(ParquetNumbers[]::new);
-            store = properties
-                    .build()
-                    .newColumnWriteStore(
-                            schema,
-                            column -> pagesByColumn.get(libraryColumns[schema.getFieldIndex(column.getPath()[0])]));
+            schema.getColumns().forEach(column -> pagesByColumn.put(column, new ParquetPages()));
+            store = properties.build().newColumnWriteStore(schema, pagesByColumn::get);
             writers = schema.getColumns().stream().map(store::getColumnWriter).toArray(ColumnWriter[]::new);
         }
 
         @Override
         public void addRow(Row row) {
-            for (ParquetNumbers column : numbers) {
-                column.addValue(row, pageRowCount);
-            }
-            if (++pageRowCount == ParquetNumbers.MAX_PAGE_ROW_COUNT) {
-                writeNumberPages();
-            }
-            for (int index = 0; index < writers.length; index++) {
-                ColumnWriter writer = writers[index];
-                int column = libraryColumns[index];
+            for (int column = 0; column < writers.length; column++) {
+                ColumnWriter writer = writers[column];
                 if (!row.isPresent(column)) {
                     writer.writeNull(0, 0);
                     continue;
@@ -208,9 +178,8 @@ final class ParquetFormat implements TableFormat {
                                         row.getTextArray(), row.getTextOffset(column), row.getTextLength(column)),
                                 0,
                                 1);
-                    case TIMESTAMP -> writer.write(row.getNumber(column), 0, 1);
-                    case INT, DOUBLE ->
-                        throw new IllegalStateException("column=%s is not the library's".formatted(column));
+                    case INT, TIMESTAMP -> writer.write(row.getNumber(column), 0, 1);
+                    case DOUBLE -> writer.write(row.getDouble(column), 0, 1);
                     case BOOL -> writer.write(row.getNumber(column) != 0, 0, 1);
                 }
             }
@@ -220,7 +189,6 @@ final class ParquetFormat implements TableFormat {
 
         @Override
         public Chunk finishChunk() {
-            writeNumberPages();
             store.flush();
             store.close();
             if (rowCount == 0) {
@@ -229,7 +197,7 @@ final class ParquetFormat implements TableFormat {
             var content = new ByteWriter();
             List<ColumnChunk> chunks = new ArrayList<>();
             long uncompressedBytes = 0;
-            for (ParquetPages pages : pagesByColumn) {
+            for (ParquetPages pages : pagesByColumn.values()) {
                 Column column = columns.get(chunks.size());
                 ColumnMetaData metadata = pages.writeColumnChunk(column, getStoredType(column.type()), content);
                 uncompressedBytes += metadata.getTotal_uncompressed_size();
@@ -242,13 +210,6 @@ final class ParquetFormat implements TableFormat {
             } catch (IOException failure) {
                 throw new UncheckedIOException(failure);
             }
-        }
-
-        private void writeNumberPages() {
-            for (int index = 0; pageRowCount > 0 && index < numbers.length; index++) {
-                Uncheck.accept(numbers[index]::writePage, pageRowCount);
-            }
-            pageRowCount = 0;
         }
     }
 }

@@ -1,7 +1,6 @@
 package com.nivaro.velocity.offline.table;
 
 import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdCompressCtx;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -61,18 +60,6 @@ final class ParquetPages implements PageWriter {
         }
         content.writeBytes(dictionaryPage.toByteArray()).writeBytes(dataPages.toByteArray());
         return metadata;
-    }
-
-    /** Adds a page with plain values and without statistics. */
-    void writePlainPage(ByteWriter content, int rowCount) throws IOException {
-        valueCount += rowCount;
-        var header = new DataPageHeader(
-                rowCount, addEncoding(Encoding.PLAIN), addEncoding(Encoding.RLE), addEncoding(Encoding.RLE));
-        appendPage(
-                new PageHeader().setType(PageType.DATA_PAGE).setData_page_header(header),
-                content.getArray(),
-                content.getSize(),
-                dataPages);
     }
 
     @Override
@@ -180,27 +167,16 @@ final class ParquetPages implements PageWriter {
     private void appendPage(PageHeader header, BytesInput bytes, ByteArrayOutputStream pages) throws IOException {
         var content = new ByteArrayOutputStream(Math.toIntExact(bytes.size()));
         bytes.writeAllTo(content);
-        appendPage(header, content.toByteArray(), content.size(), pages);
-    }
-
-    private void appendPage(PageHeader header, byte[] content, int length, ByteArrayOutputStream pages)
-            throws IOException {
-        byte[] compressed = new byte[Math.toIntExact(Zstd.compressBound(length))];
-        int compressedLength;
-        try (var compressor = new ZstdCompressCtx()) {
-            compressedLength = compressor
-                    .setLevel(COMPRESSION_LEVEL)
-                    .compressByteArray(compressed, 0, compressed.length, content, 0, length);
-        }
+        byte[] compressed = Zstd.compress(content.toByteArray(), COMPRESSION_LEVEL);
         var checksum = new CRC32();
-        checksum.update(compressed, 0, compressedLength);
+        checksum.update(compressed);
         int start = pages.size();
         Util.writePageHeader(
-                header.setUncompressed_page_size(length)
-                        .setCompressed_page_size(compressedLength)
+                header.setUncompressed_page_size(content.size())
+                        .setCompressed_page_size(compressed.length)
                         .setCrc((int) checksum.getValue()),
                 pages);
-        uncompressedBytes += (long) pages.size() - start + length;
-        pages.write(compressed, 0, compressedLength);
+        uncompressedBytes += (long) pages.size() - start + content.size();
+        pages.write(compressed);
     }
 }
