@@ -59,6 +59,7 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 | | One record per key | [Window records](design/window-records.md) |
 | | Generated code for window records | [Generated code](design/generated-code.md) |
 | | Secondary keys | [Delta streams](design/delta-streams.md) |
+| | The rest of the scorer's apply | [Scorer's apply](design/scorer-apply.md) |
 | | Features of all keys in one call | [Feature sets](design/feature-sets.md) |
 | | Decisions and idempotency keys | [Decisions](design/decisions.md) |
 | | The answer to a retry | [Retried answers](design/retried-answers.md) |

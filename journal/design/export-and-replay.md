@@ -52,3 +52,23 @@ One run each on a 32-vCPU AMD EPYC machine, with the command on 8 of its CPUs. T
 
 The replay kept 7.5 of its 8 CPUs busy, so only less work per event can close the gap. It peaked at 6.3 GiB with 500,000 cards, of which up to 4 GiB are the heap.
 `ExportReplayTest` also passed with a million events.
+
+## Without requests or a log
+
+The profile above had much work that only a node needs. Each key of a row was a validated read request, and the guard then looked it up again. Each delta passed an outbox, a batch, a deliver command and an entry of its own.
+Window inputs and feed records were written and never read. The sweep visited four records per event, because 4 days of log time pass in seconds.
+
+A partition of a replay now has an `OfflineOutput`. Apply hands it the values of the primary and local keys, which the guard shares, the guard's reason and each delta. Secondary keys take those deltas directly, and the sweep is eight times slower.
+A row keeps about six arrays instead of about twenty objects. The windows, filters and decisions are still the nodes' own code.
+
+Four builds ran at once on four CPUs of a busy machine, three times: 2 million events of 125,000 cards, from Parquet to Parquet. The cells are CPU seconds, of which the JIT compiler took about a fifth.
+
+| Build, each on top of the previous | CPU s |
+|---|---|
+| `873652da` | 135, 136, 133 |
+| The first four changes of [the scorer's apply](scorer-apply.md) | 136, 130, 134 |
+| `OfflineOutput` and the slower sweep. A section's cutoff is cached for up to a minute instead of a second | 98, 94, 93 |
+| Our own plain pages for integers and doubles (`d2711f48`) | 96, 98, 93 |
+
+The profile had promised 2 to 3% for the last row, and no run showed it, so the library writes all columns again. The changes to apply did not show either: at two charges a day most sections of a record are new or expired, which takes the general path.
+Prefetching the records of 16 rows was not measured by itself. PyArrow and DuckDB found all 72 columns of the 2 million rows equal before and after.

@@ -70,6 +70,8 @@ takes 1.8 times as long too. We suspect that the nodes fill both hardware thread
 
 ## What stands in the way
 
+[A later entry](scorer-apply.md) continues from here.
+
 Shares of the scorer's shards in that run:
 
 | Part | Share |

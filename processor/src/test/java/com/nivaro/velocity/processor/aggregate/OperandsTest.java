@@ -21,7 +21,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Compares the generated code of {@link OperandCompiler} with the evaluator, for more steps than one method takes. */
 class OperandsTest {
     private static final List<String> TEXTS = List.of(
-            "", "pos", "po", "posh", "0042", "fifteen letters", "fifteen lettert", "sixteen letters!", "sixteen letters?");
+            "",
+            "pos",
+            "po",
+            "posh",
+            "0042",
+            "fifteen letters",
+            "fifteen lettert",
+            "sixteen letters!",
+            "sixteen letters?");
     private static final List<Long> NUMBERS = List.of(Long.MIN_VALUE, Long.MAX_VALUE, -1L, 0L, 1L, 7L, 8L);
     private static final List<String> TEXT_FIELDS = List.of("card", "country", "channel");
 
@@ -41,7 +49,8 @@ class OperandsTest {
             "event.fee + event.fee + event.fee + event.fee + event.fee + event.fee + event.fee");
 
     private static final StreamDefinition STREAM = parseStream();
-    private static final List<Column> COLUMNS = KeyWindows.listColumns(STREAM.getPrimaryKey().aggregates());
+    private static final List<Column> COLUMNS =
+            KeyWindows.listColumns(STREAM.getPrimaryKey().aggregates());
 
     private final FieldValues fields = new FieldValues(STREAM.fields());
     private final AggregatedEvent event = new AggregatedEvent(STREAM);
