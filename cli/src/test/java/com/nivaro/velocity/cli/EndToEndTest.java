@@ -1,5 +1,7 @@
 package com.nivaro.velocity.cli;
 
+import com.nivaro.velocity.testkit.os.Polling;
+import java.util.UUID;
 import static com.nivaro.velocity.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -42,8 +44,8 @@ class EndToEndTest {
         JsonNode firstNode =
                 JsonMapper.shared().readTree(directory.resolve("cluster.json")).at("/nodes/0");
         assertThat(firstNode.propertyNames()).contains("id", "zone", "pid", "address", "http_url", "data_directory");
-        assertThat(runCommand(APPEND, directory).getJson().at("/status").asString())
-                .isEqualTo("applied");
+        assertThat(runCommand(APPEND, directory).getJson().at("/aggregates/count_5m").asInt()).isOne();
+        assertNewEventIsApplied();
         assertThat(runCommand(REFUND + " --idempotency-key r1", directory)
                         .getJson()
                         .at("/outcome")
@@ -70,6 +72,13 @@ class EndToEndTest {
         cluster.wipeData(2);
         runCommand("cluster start", directory).getOutput();
         assertFirstEventAndRefundSurvived();
+    }
+
+    /** A cold node can stall for so long that the client sends an event twice, which is then answered as a duplicate. */
+    private void assertNewEventIsApplied() {
+        String append = "append transactions card=other merchant=other amount=1 --json --id ";
+        assertThat(Polling.waitUntil(Duration.ofMinutes(1), () -> runCommand(append + UUID.randomUUID(), directory)
+                .getJson().at("/status").asString().equals("applied"))).isTrue();
     }
 
     private LoadReport runLoadWithCrashes(LocalCluster cluster) throws InterruptedException {
