@@ -1,13 +1,12 @@
 package com.nivaro.velocity.cli;
 
-import com.nivaro.velocity.testkit.os.Polling;
-import java.util.UUID;
 import static com.nivaro.velocity.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
 import com.nivaro.velocity.testkit.cluster.LocalNode;
 import com.nivaro.velocity.testkit.load.LoadRun;
+import com.nivaro.velocity.testkit.os.Polling;
 import com.nivaro.velocity.testkit.report.LoadReport;
 import com.nivaro.velocity.testkit.workload.Workload;
 import java.io.OutputStream;
@@ -15,6 +14,7 @@ import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,7 +44,11 @@ class EndToEndTest {
         JsonNode firstNode =
                 JsonMapper.shared().readTree(directory.resolve("cluster.json")).at("/nodes/0");
         assertThat(firstNode.propertyNames()).contains("id", "zone", "pid", "address", "http_url", "data_directory");
-        assertThat(runCommand(APPEND, directory).getJson().at("/aggregates/count_5m").asInt()).isOne();
+        assertThat(runCommand(APPEND, directory)
+                        .getJson()
+                        .at("/aggregates/count_5m")
+                        .asInt())
+                .isOne();
         assertNewEventIsApplied();
         assertThat(runCommand(REFUND + " --idempotency-key r1", directory)
                         .getJson()
@@ -77,8 +81,14 @@ class EndToEndTest {
     /** A cold node can stall for so long that the client sends an event twice, which is then answered as a duplicate. */
     private void assertNewEventIsApplied() {
         String append = "append transactions card=other merchant=other amount=1 --json --id ";
-        assertThat(Polling.waitUntil(Duration.ofMinutes(1), () -> runCommand(append + UUID.randomUUID(), directory)
-                .getJson().at("/status").asString().equals("applied"))).isTrue();
+        assertThat(Polling.waitUntil(
+                        Duration.ofMinutes(1),
+                        () -> runCommand(append + UUID.randomUUID(), directory)
+                                .getJson()
+                                .at("/status")
+                                .asString()
+                                .equals("applied")))
+                .isTrue();
     }
 
     private LoadReport runLoadWithCrashes(LocalCluster cluster) throws InterruptedException {

@@ -54,8 +54,7 @@ final class ImportCommandTest {
     @Test
     void readsSavedVariantsAsTheCleanFile() throws IOException {
         String clean = Files.readString(EXAMPLES.resolve("transactions.csv"));
-        assertThat(countAddedRows(importText(clean, UTF_8, "").getJson()))
-                .isEqualTo(4);
+        assertThat(countAddedRows(importText(clean, UTF_8, "").getJson())).isEqualTo(4);
         assertThat(runCommand("get transactions card " + CARD + " --event-id 000102", directory.resolve("cluster"))
                         .getOutput())
                 .contains("Books, Maps & More", "1899", "1793611875000");
@@ -85,7 +84,8 @@ final class ImportCommandTest {
         JsonNode summary;
         int rowCount = 0;
         do {
-            summary = importText(HEADER + "n%s,new,m,1\n".formatted(rowCount), UTF_8, "").getJson();
+            summary = importText(HEADER + "n%s,new,m,1\n".formatted(rowCount), UTF_8, "")
+                    .getJson();
             assertThat(countAddedRows(summary)).isOne();
         } while (summary.get("applied_count").asInt() == 0 && ++rowCount < 20);
 
@@ -95,8 +95,7 @@ final class ImportCommandTest {
     @Test
     void importsJsonLinesOnce() throws IOException {
         String clean = Files.readString(EXAMPLES.resolve("transactions.jsonl"));
-        assertThat(countAddedRows(importText(clean, UTF_8, "").getJson()))
-                .isEqualTo(3);
+        assertThat(countAddedRows(importText(clean, UTF_8, "").getJson())).isEqualTo(3);
         String variant = "\ufeff"
                 + clean.replace("\n", "\r\n\r\n")
                         .replace('"' + CARD + '"', CARD)
@@ -170,7 +169,8 @@ final class ImportCommandTest {
                 .contains("--decimals names 'amount' twice");
         assertThat(importText(HEADER + "u1,c,m,1\nu2,c,\"m,1\nu3,c,m,1\n", UTF_8, "")
                         .getError())
-                .contains("after line 2", "unclosed quote").containsAnyOf("1 applied, 0 duplicate", "0 applied, 1 duplicate");
+                .contains("after line 2", "unclosed quote")
+                .containsAnyOf("1 applied, 0 duplicate", "0 applied, 1 duplicate");
         assertThat(importText("{" + " ".repeat(1 << 20), UTF_8, "").getError()).contains("line 1 exceeds the limit");
     }
 
@@ -249,7 +249,8 @@ final class ImportCommandTest {
 
     /** A new row that the client has sent twice, as after a stall of a node, counts as a duplicate. */
     private static int countAddedRows(JsonNode summary) {
-        return summary.get("applied_count").asInt() + summary.get("duplicate_count").asInt();
+        return summary.get("applied_count").asInt()
+                + summary.get("duplicate_count").asInt();
     }
 
     private static void assertRejections(CommandResult result, int appliedCount, String... expectedPrefixes) {

@@ -132,7 +132,6 @@ final class KafkaConnectorTest {
                 Connector first = startConnector(broker);
                 waitUntil("no lag after the crash", () -> first.sumMetric("lag_records") == 0);
                 assertThat(countEvents(client)).isEqualTo(BATCH_SIZE);
- 
 
                 cluster.pauseNode(1);
                 cluster.pauseNode(2);
@@ -155,8 +154,9 @@ final class KafkaConnectorTest {
                         () -> IntStream.range(0, PARTITION_COUNT)
                                 .allMatch(partition ->
                                         second.sumMetric("lag_records{partition=\"%s\"".formatted(partition)) == 0));
-                assertThat(second.sumMetric("records_total{outcome=\"applied\"")).isPositive();
-second.stopGracefully();
+                assertThat(second.sumMetric("records_total{outcome=\"applied\""))
+                        .isPositive();
+                second.stopGracefully();
                 assertAggregates(client);
             }
             assertDeadLetters(broker);
@@ -293,8 +293,12 @@ second.stopGracefully();
             assertThat(second.logFile()).content().contains("[charges] have cleanup.policy=compact");
             sendRecord(producer, "third", createValue(0, 1));
             Connector third = startConnector(broker, "--allow-compacted");
-            waitUntil("the third commit", () -> third.sumMetric("records_total") > 0 && third.sumMetric("lag_records") == 0);
-            assertThat(runCommand("get transactions card card-0 --event-id third", cluster.getDirectory()).getOutput()).contains("amount: 1\n");
+            waitUntil(
+                    "the third commit",
+                    () -> third.sumMetric("records_total") > 0 && third.sumMetric("lag_records") == 0);
+            assertThat(runCommand("get transactions card card-0 --event-id third", cluster.getDirectory())
+                            .getOutput())
+                    .contains("amount: 1\n");
         }
     }
 

@@ -1,11 +1,14 @@
 package com.nivaro.velocity.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.client.VelocityClientBuilder;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.server.config.DataDirectory;
 import com.nivaro.velocity.server.config.NodeConfig;
@@ -40,6 +43,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /** Three nodes in the test's JVM, on loopback, with the schema of {@code examples/payments.yaml}. */
 public final class InProcessCluster implements AutoCloseable {
@@ -127,16 +131,28 @@ public final class InProcessCluster implements AutoCloseable {
 
     /**
      * Repeats an idempotent call while its result shows only a stall. A retryable refusal is repeated until the timeout, so
-     * the last attempt has just milliseconds: a pause then gets it refused as overloaded, or leaves it unanswered.
+     * the last attempt has just milliseconds: a pause then gets it refused as overloaded, or leaves it unanswered. A final
+     * refusal has another code if the client has sent the write twice.
      */
     public static <T> T callUntilUndelayed(Supplier<T> call) {
         List<T> results = new ArrayList<>();
         waitUntil("a call is not delayed", () -> {
             results.add(call.get());
             String text = String.valueOf(results.getLast());
-            return !text.contains("paused or busy") && !text.contains("may have taken effect");
+            return Stream.of("paused or busy", "may have taken effect", "idempotency key may be bound")
+                    .noneMatch(text::contains);
         });
         return results.getLast();
+    }
+
+    /** Asserts that {@code call} is refused with {@code expectedCode}; see {@link #callUntilUndelayed}. */
+    public static void assertRefused(ErrorCode expectedCode, ThrowingCallable call) {
+        assertThat(callUntilUndelayed(() -> catchThrowable(call)))
+                .isInstanceOfSatisfying(
+                        VelocityException.class,
+                        refusal -> assertThat(refusal.getCode())
+                                .as("the code of %s", refusal)
+                                .isEqualTo(expectedCode));
     }
 
     public int getPort(int nodeId) {

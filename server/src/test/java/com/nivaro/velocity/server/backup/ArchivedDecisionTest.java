@@ -121,6 +121,6 @@ final class ArchivedDecisionTest {
     }
 
     private static void assertRefused(VelocityClient client, int number, ErrorCode expectedCode) {
-        PaymentTraffic.assertDecisionRefused(client, createRefund(number, number), expectedCode);
+        InProcessCluster.assertRefused(expectedCode, () -> client.decide(STREAM, createRefund(number, number)));
     }
 }

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.backup;
 
+import static com.nivaro.velocity.server.InProcessCluster.assertRefused;
 import static com.nivaro.velocity.server.backup.PaymentTraffic.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,7 +10,6 @@ import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Token;
-import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.server.DiskFailureTest;
 import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.config.NodeConfig;
@@ -83,8 +83,9 @@ final class BackupRestoreTest {
                     ErrorCode.INVALID_TOKEN,
                     () -> restoredClient.read(
                             STREAM, "card", "card-0", ReadOptions.DEFAULTS.withMinPosition(oldToken)));
-            PaymentTraffic.assertDecisionRefused(
-                    restoredClient, PaymentTraffic.createRefund(-1, refunded), ErrorCode.RESTORE_NOT_ACCEPTED);
+            assertRefused(
+                    ErrorCode.RESTORE_NOT_ACCEPTED,
+                    () -> restoredClient.decide(STREAM, PaymentTraffic.createRefund(-1, refunded)));
             // After a conflict, import and the connector try decisions that may be no guards, and must not stop at
             // them.
             assertRefused(
@@ -311,12 +312,5 @@ final class BackupRestoreTest {
                     .sorted()
                     .toList();
         }
-    }
-
-    private static void assertRefused(ErrorCode code, Runnable call) {
-        assertThatThrownBy(call::run)
-                .isInstanceOfSatisfying(
-                        VelocityException.class,
-                        refusal -> assertThat(refusal.getCode()).isEqualTo(code));
     }
 }

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.backup;
 
+import static com.nivaro.velocity.server.InProcessCluster.assertRefused;
 import static com.nivaro.velocity.server.backup.PaymentTraffic.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -389,7 +390,7 @@ final class IncarnationTest {
                 });
                 for (int number = 0; number < 20; number++) {
                     var refund = PaymentTraffic.createRefund(number, number + 1);
-                    PaymentTraffic.assertDecisionRefused(client, refund, ErrorCode.RESTORE_NOT_ACCEPTED);
+                    assertRefused(ErrorCode.RESTORE_NOT_ACCEPTED, () -> client.decide(STREAM, refund));
                 }
 
                 assertThat(client.acceptRestore()).isPresent();
@@ -593,12 +594,5 @@ final class IncarnationTest {
                     1,
                     TimeUnit.MINUTES));
         }
-    }
-
-    private static void assertRefused(ErrorCode code, Runnable call) {
-        assertThatThrownBy(call::run)
-                .isInstanceOfSatisfying(
-                        VelocityException.class,
-                        refusal -> assertThat(refusal.getCode()).isEqualTo(code));
     }
 }

@@ -1,7 +1,6 @@
 package com.nivaro.velocity.server.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.nivaro.velocity.client.Aggregates;
 import com.nivaro.velocity.client.DecisionRequest;
@@ -11,8 +10,6 @@ import com.nivaro.velocity.client.EventResult;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.StoredEvent;
 import com.nivaro.velocity.client.VelocityClient;
-import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.storage.backup.ParallelTasks;
 import java.io.IOException;
@@ -72,17 +69,6 @@ public final class PaymentTraffic implements AutoCloseable {
         return DecisionRequest.of("refund", "refund-" + keyNumber, getCard(chargeNumber))
                 .withEventId("charge-" + chargeNumber)
                 .with("amount", chargeNumber);
-    }
-
-    /** A call that has sent its binding twice cannot deny that binding, and only its repetition has the refusal's code. */
-    static void assertDecisionRefused(VelocityClient client, DecisionRequest request, ErrorCode expectedCode) {
-        InProcessCluster.waitUntil("the decision gets a final refusal", () -> {
-            VelocityException refusal = assertThrows(VelocityException.class, () -> client.decide(STREAM, request));
-            if (refusal.getCode() != expectedCode) {
-                assertThat(refusal).hasMessageContaining("its idempotency key may be bound");
-            }
-            return refusal.getCode() == expectedCode;
-        });
     }
 
     /** Waits for {@code count} more refunds, and returns the numbers of all charges whose refund is acknowledged. */

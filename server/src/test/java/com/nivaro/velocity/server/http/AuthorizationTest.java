@@ -2,7 +2,6 @@ package com.nivaro.velocity.server.http;
 
 import static com.nivaro.velocity.server.InProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.client.AppendOptions;
 import com.nivaro.velocity.client.Credential;
@@ -355,10 +354,7 @@ class AuthorizationTest {
     }
 
     private static void assertRefused(Runnable call, ErrorCode expectedCode) {
-        assertThatThrownBy(call::run)
-                .isInstanceOfSatisfying(
-                        VelocityException.class,
-                        refusal -> assertThat(refusal.getCode()).isEqualTo(expectedCode));
+        InProcessCluster.assertRefused(expectedCode, call::run);
     }
 
     private static String readAuditLog() {

@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.nivaro.velocity.client.Credential;
 import com.nivaro.velocity.client.DecisionRequest;
@@ -159,7 +160,7 @@ class ErasureApiTest {
         InProcessCluster.NODE_IDS.forEach(nodeId -> cluster.setSupportedLevels(nodeId, new FeatureRange(2, 2)));
         cluster.startAllNodes();
         try (VelocityClient client = connectClient(ADMIN_SECRET)) {
-            assertThatThrownBy(() -> client.erase(STREAM, KEPT_CARD))
+            assertThat(InProcessCluster.callUntilUndelayed(() -> catchThrowable(() -> client.erase(STREAM, KEPT_CARD))))
                     .hasFieldOrPropertyWithValue("code", ErrorCode.INCOMPATIBLE)
                     .hasMessageContaining("upgrade finalize");
             assertThat(client.append(STREAM, createCharge(KEPT_CARD, "m1"))
@@ -226,7 +227,7 @@ class ErasureApiTest {
     }
 
     private static void assertErased(ThrowingCallable call) {
-        assertThatThrownBy(call).hasFieldOrPropertyWithValue("code", ErrorCode.ERASED);
+        InProcessCluster.assertRefused(ErrorCode.ERASED, call);
     }
 
     private static Event createCharge(String card, String merchant) {

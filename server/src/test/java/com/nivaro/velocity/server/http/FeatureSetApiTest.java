@@ -2,6 +2,7 @@ package com.nivaro.velocity.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.nivaro.velocity.client.AppendOptions;
 import com.nivaro.velocity.client.AppendResult;
@@ -185,7 +186,8 @@ class FeatureSetApiTest {
         Event charge = createCharge("e1", "unknown", "card", 1);
         AppendOptions options = SCORER.withFeatureSet("small");
 
-        assertThatThrownBy(() -> client.append(STREAM, charge, options))
+        assertThat(InProcessCluster.callUntilUndelayed(
+                        () -> catchThrowable(() -> client.append(STREAM, charge, options))))
                 .isInstanceOfSatisfying(
                         VelocityException.class,
                         refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.INVALID_INPUT))
