@@ -88,6 +88,22 @@ discrete-event model of one partition. The cells are the share of its capacity t
 | **1, a quarter** | 0.97 | 0.98 | 0.98 |
 | 1, no wait | 0.98 | 0.97 | 0.95 |
 
+### On real nodes
+
+On a busy machine, `short-timeouts.yaml` once answered almost nothing. That was no collapse of the nodes: in two repetitions the generator shared their CPUs, and sent its requests seconds late. An attempt cannot succeed
+if its client waits 25 ms for a CPU. On a quiet machine, with one run each:
+
+| Run | Result |
+|---|---|
+| 250,000/s without faults | p99.9 of 7.3 ms, and no error |
+| Four stalls of all disks for 80 ms | 857 to 3,813 authorizations used up their four attempts |
+| Four pauses of 200 ms | Two had no error. The others had 4,173 and 8,940, the latter beside an fsync of 46 ms |
+| 900,000/s for 8 s on nodes of 3 CPUs | Recovery took 3 s, and latencies reached 4.6 s: the generator's one thread for delayed retries had a backlog |
+| The same, after the generator gave up retries that are 100 ms overdue | 450,000/s answered, and recovery after 1 s. That is no gain of the product |
+
+Both runs with faults also had errors before their first fault, one of them 226,000 in 3 s after its generator had stalled for 125 ms. Most were `no_quorum`, so those attempts had timed out unsent.
+The client's cold code for failures is the suspect. It recovered by itself, and was not traced.
+
 A wait serves requests that only just miss a permit. Overload has not been measured on a real cluster.
 
 ## A paused replica

@@ -50,3 +50,15 @@ A profile of the light clients' I/O thread has 43% in the kernel and no Java met
 collector changed the cost by more than 5%.
 
 Not built: a caller that writes to an idle socket itself, which saves a real client a wake-up but changes nothing for the nodes.
+
+## The tail was the placement of the shards
+
+600 clients at 250,000/s on a quiet machine, with 4 shards per node and 7,200 connections. Each row is one run of 15 s from empty state. No change of the product between them concerns clients.
+
+| Nodes | p50; p99.9 ms | Observation |
+|---|---|---|
+| 5 CPUs | 9.1; 66 | 21% late, in every second, although the shards were 61% busy on average |
+| 5 CPUs with `pin_threads` | 5.2; 22 | One stall of 80 ms. The shards were 55 to 75% busy |
+| 6 CPUs with `pin_threads` | 5.3; **10.7** | One request was late, at 34 µs |
+
+Two shards that are each over half busy cannot share a CPU, and [the kernel places them so](thread-placement.md). The benchmark pins shards by itself only if a node has two further CPUs.
