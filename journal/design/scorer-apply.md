@@ -53,3 +53,32 @@ Three new schemas had 60 aggregates each, with random keys, functions, windows a
 | Two more fields in the key of each step, reset for every event | `payments.yaml` was 1% slower in both pairs. The reset was needless, and is gone |
 
 Wrong guess: the generated encoder has about half the instructions of the loop, and I expected twice the gain that it showed.
+
+## On three nodes
+
+A quiet machine of 32 virtual CPUs, three nodes of 7 CPUs with pinned shards, 300,000 cards with 90 days, tmpfs, and 20 s per rate. No verified answer was wrong.
+Each row is one run, and the earlier figures are from another instance of that machine, so the rows show the state and not a gain. The runs with five shards had the first four changes, and the last had all five.
+
+| Rate/s | Shards | p50; p99.9 ms | CPU µs: all; shards; checkpoints | At `cbc771b7` |
+|---:|---:|---|---|---|
+| 160,000 | 5 | 6.0; 12.1. **The limit held** | 76.3; 62.6; 7.5 | 7.3; 51 ms at 86 µs |
+| 200,000 | 5 | 7.2; 17.1, and one zone missed the limit | 71.0; 55.7; 8.8 | 7.1; 34 ms at 71 µs |
+| 250,000 | 5 | 15.5; 42.9, with 24% late and 1.5% of the secondary keys missing | 60.5; 48.1; 8.0 | |
+| 250,000 | 6 | 17.8; 210, with 13% missing | 66.2; 52.1; 8.5 | |
+
+At 200,000/s the CPU time has not changed, although one partition's has. The shards use 10.0, 11.1 and 12.0 CPUs at the three rates, so much of their time is still the cost of iterations, and saved time goes into more of them.
+
+## What bounds each missed target
+
+The roofline is [about 41 µs](feature-sets.md#roofline): 27 for a guarded append, and 3 per replica for the windows. Apply alone takes about 9 per replica here.
+
+| Target | State | What stands in the way |
+|---|---|---|
+| 55 µs per call | 60.5 at 250,000/s | A quarter of apply is cache misses in loops that only load, since Java cannot prefetch asynchronously. Otherwise no line exceeds about 1%. Followers' values for retries are about 8% of apply, and need an undo record to go. Checkpoints take 8 µs, two thirds of it for the history |
+| 250,000/s within 20 ms | 160,000/s for 20 s | **Not traced.** Every second is equally late, so it is a queue and no stall. Five shards average 80% of their CPUs. Six had 59 to 85% each and were worse, with a single CPU for checkpoints, the log and the collector. The hot merchant is not the cause: on a local cluster the shards' samples differed by under 8% |
+| The same with 2 million cards, on disk, for 10 minutes | Not run | A replica writes about 710 bytes per call, which is 530 MB/s for three on one disk |
+| `fraud-rules.yaml` at 32 µs | 34.7 in one run of 10 s from empty state, before these changes | Apply is 45% of its shards, and a fifth of that is prefetching. These changes gain 3% of apply. Its UUIDs still take a hash, since nothing marks its stream as level 3 |
+| `fraud-rules.yaml` at 260 bytes | Over 300, unchanged | Window files take about 90: three keys repeat their key and operands, and a pass adds half. Halving the pass would save 15 bytes and double the replay of a start |
+
+The next measurement should split the latency at 250,000/s into the commit, the wait for a final reply of a secondary key, and the client. A label above 18 ms makes the replica read the key again up to 9 ms later, so
+a small rise of the staleness adds both work and latency. That could explain a median near the timeout of 15 ms, but not the tail.

@@ -105,3 +105,5 @@ A run at 250,000/s met 14% steal and did not finish, so that row was not repeate
 | 600 clients at 250,000/s, nodes of 5 CPUs, 15 s | 9.6; 59 ms, at 35 µs | 2.6 ms | Not profiled | Not traced |
 
 The scorer's tail at low rates was not computation: unpinned shards shared CPUs. What stands in its way now is apply, whose profile is flat. At 1,000,000/s it is the latency of memory, and on the shared disk the host's writeback.
+
+After [further work on apply](../design/scorer-apply.md#on-three-nodes), the scorer held the limit at 160,000/s and took 60.5 µs at 250,000/s, where no shard seems to be saturated and the queue is not traced.
