@@ -1,7 +1,6 @@
 package com.nivaro.velocity.server.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.client.ClusterStatus;
 import com.nivaro.velocity.client.DecisionRequest;
@@ -13,7 +12,6 @@ import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.ShardStatus;
-import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.restore.NodeRestore;
 import com.nivaro.velocity.server.restore.RestoreSelection;
@@ -304,10 +302,7 @@ final class ErasedFilesTest {
     }
 
     private static void assertErased(ThrowingCallable call) {
-        assertThatThrownBy(call)
-                .isInstanceOfSatisfying(
-                        VelocityException.class,
-                        refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.ERASED));
+        InProcessCluster.assertRefused(ErrorCode.ERASED, call);
     }
 
     private static String takeBackup(VelocityClient client, Path target) throws IOException, InterruptedException {
