@@ -70,3 +70,6 @@ So the long iterations of a drain are gone, and the rows for returns, rebuilds a
 
 The stall of all log writes came 0.9 s after the last move. A node deletes its old replicas in paced steps, but the benchmark then removed the three drained nodes, and deleted their whole data directories on the shared disk at once.
 It now renames them, as for a wipe. That is no gain of the product.
+
+In one run of six nodes of 4 CPUs at 150,000/s, the drain then had a gap of 22 ms and 2,488 late, with 1.0% in the worst second. The growth had 21 ms, 11,387 and 3.0%, but the generator was late, on 5 CPUs that it shared with its compiler.
+Nodes of 3 CPUs leave it more, but missed the limit at that rate before the first move. They had 14.8% and 6.0%. So the row for growth is still not shown.

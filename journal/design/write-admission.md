@@ -77,3 +77,23 @@ On a quiet machine, nodes of 4 CPUs at 450,000/s were offered 1,170,000/s for 7 
 
 **Blocked reads.** Each change of a replica's progress checked all of them again, which took 35 to 70% of an overloaded shard in one profile. Above 256 of them, a read now waits for half of its age until its next check.
 That collapse did not recur with or without the change, so its gain is not measured.
+
+## Followers that fall behind in a long surge
+
+**This target is missed.** Three nodes of 3 CPUs and 2 shards at 330,000/s were offered 891,000/s for 8 s, on a quiet machine. They answered more than before the surge, but the limit did not hold in the 8 s after it.
+With timeouts of 25 ms, and 300,000/s before and after, [latency recovered after 1 s](client.md#on-real-nodes), probably because the clients' own limit keeps the queues short.
+
+A temporary build logged each shard's iterations, and for how long its replicas had not been proven current. That time rose to 7 to 11 s on most shards, and many iterations took 20 to 80 ms. In the samples, no owner was refusing for its checkpoints or its log.
+A commit needs a follower's sync but not its apply, and a follower takes 32 MiB before it pauses its owner. So the cluster acknowledges more than its followers can apply, and they pay that back after the surge.
+
+The first guess was the [budget of a catch-up](returns-and-moves.md#a-budget-in-time). Each row is one run, and a failed authorization counts as 2,000 ms.
+
+| Budget of a lagging voter | Answered per second | p99.9 ms in each second after the surge |
+|---|---:|---|
+| As long as the other work, up to 10 ms (kept) | 564,776 | 2,000, 2,000, 1,067, 354, 108, 76, 30, 37 |
+| The same, again | 516,791 | 2,000, 2,000, 1,300, 2,000, 2,000, 2,000, 2,000, 1,026 |
+| Up to 100 ms | 611,865 | 2,000, 455, 208, 155, 172, 49, 44, 53 |
+| A quarter of the other work | 592,142 | 2,000, 2,000, 152, 248, 160, 151, 88, 90 |
+
+Neither variant prevents the lag, and the two runs of the kept budget differ by more than a variant gains. The runs ended before a recovery, so its time is not known.
+Not built: an owner that refuses writes while both followers are behind in applying, or a much smaller backlog at which they pause it. Either must still ignore one slow node.
