@@ -66,6 +66,7 @@ final class KeyEventScan {
         this.range = range;
         this.visitor = visitor;
         this.retainedBlocks = retainedBlocks;
+        retainedBlocks.enableTextCache();
         records = new RecordReader(context, state);
         visitedOffset = range.endOffset();
     }
@@ -115,7 +116,7 @@ final class KeyEventScan {
                     page,
                     isLinked ? PackedBlocks.listItems(segment, last).getLast().pageIndex() : last.pageIndex());
         }
-        try (TextSource texts = context.openTexts(state, segment)) {
+        try (TextSource texts = retainedBlocks.cacheTexts(segment.dictionaryId(), context.openTexts(state, segment))) {
             scanPages(segment, firstPage, page, isLinked, texts);
         }
         return !isStopped;

@@ -31,7 +31,7 @@ final class RecordReader {
 
     byte @Nullable [] findValue(Segment segment, int pageIndex, byte[] key, RecentBlock recent) throws IOException {
         KeyProbe probe = new KeyProbe(key);
-        try (TextSource texts = context.openTexts(state, segment)) {
+        try (TextSource texts = recent.cacheTexts(segment.dictionaryId(), context.openTexts(state, segment))) {
             for (GroupDecoder group : GroupDecoder.openGroups(readGroups(segment, pageIndex, probe, recent), texts)
                     .reversed()) {
                 byte[] value = group.findValue(probe);

@@ -25,6 +25,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -266,6 +267,19 @@ class SegmentStoreTest {
                 .isLessThan(21_000);
         assertThat(fixture.listKeyEvents(0, TestEvents.encodeUuid(15_000))).hasSize(2);
         fixture.assertValues(100);
+    }
+
+    @Test
+    void readsEachTextOfARetiredDictionaryOncePerListing() throws IOException {
+        List<TestRecord> records = IntStream.range(0, 1000)
+                .mapToObj(index -> events.createEvent(0, index % 5, 1))
+                .toList();
+        fixture.appendRecords(records);
+        fixture.commitState(fixture.store.prepareSealAll(SegmentFixture.PACER));
+
+        long readCount = fixture.store.getReadCount();
+        assertThat(fixture.listKeyEvents(0, TestEvents.encodeUuid(0))).isEqualTo(records.reversed());
+        assertThat(fixture.store.getReadCount() - readCount).isLessThan(50);
     }
 
     @Test
