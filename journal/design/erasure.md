@@ -59,7 +59,7 @@ The generator found no violation and got no error. The machine was too busy to s
 Further runs on real nodes left no file with the key. In one, beside the generator, a node was wiped, then killed at its first rewrite, and another was replaced. In one with the scorer's schema and no traffic, the purge ended after 7 minutes, of which the values of the feature set take 5.
 
 Listing a key's 50 to 95 purged events over HTTP took 57 and 62 ms in two runs, against 34 and 26 ms before. A rewritten block is found by interpolation, and one in ten has several pages, so it can take a second read. A table of the pages that have shifted would remove that.
-That was not the main cost. A purge retires the dictionary, and a listing then read each text of each row from its file: 1,000 events took 959 ms instead of 85. A listing now reads each text once.
+That was not the main cost. A purge retires the dictionary, and a listing then read each text of each row from its file: 1,000 events took 959 ms instead of 85. A listing now reads each text once. With 50 merchants, the medians before and after a purge are then 13.6 and 13.0 ms for 100 events, and 79 and 91 ms for 1,000.
 
 The first version made a purged segment unfit for a [catch-up by records](catch-up.md), as expiry's rewrite does. A series without later records would then have turned every catch-up into a full copy.
 
