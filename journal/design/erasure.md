@@ -88,9 +88,8 @@ The call itself was timed once on three nodes with six partitions and 100,000 ev
 
 - The outbox numbers its deltas only at the end of an entry. The first version so missed those of a charge in the same entry as the erasure.
 - Counting an erased outcome as an expired one seemed enough. But refund services read with `skip_expired`, since their outcomes never expire, and would have missed an approval silently.
-- A backfill that skips erased events seemed harmless. An added `avg` can share its sum with an older aggregate, which still has those events, and was then wrong. It is now incomplete.
+- A backfill that skips erased events seemed harmless. An added `avg` can share its sum with an older aggregate, which still has those events, and was then wrong. Labelling only a declared `avg` was not enough: a later version can add one of two existing columns, and an independent check got 1,000 as the mean of amounts of 100. The backfilled column itself is now incomplete whenever such a pair exists.
 
 ## Limits
 
 - Every checkpoint has all tombstones of its partition, at about 50 bytes each, hence the limit of 100,000. More would need them as records, with only the filter in memory.
-- If a count of a secondary key is backfilled after an erasure, and a later version adds an `avg` of it and of an older sum, that is their quotient until the window has passed the erasure.

@@ -58,7 +58,7 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
         OutcomeCursor cursor =
                 OutcomeCursor.parse(cursorText, streamName, call.cluster().getClusterId());
         // Without a cursor, the feed starts at the oldest outcome that is retained.
-        ReadOptions feedOptions = cursorText == null ? options.withErasedSkipped() : options;
+        ReadOptions feedOptions = cursorText == null ? options.withExpiredSkipped() : options;
         FeedCall feed = new FeedCall(call, stream, cursor, limit, feedOptions.withMaxStalenessMillis(0));
         List<CompletableFuture<PartitionPage>> reads = IntStream.range(0, feed.getPartitionCount())
                 .mapToObj(partition -> feed.readPartition(partition, cursor.getExpectedCount(partition)))

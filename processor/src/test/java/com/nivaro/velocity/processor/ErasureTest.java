@@ -194,6 +194,21 @@ class ErasureTest {
     }
 
     @Test
+    void givesNoAverageThatALaterVersionAddsToSuchASumAndCount() {
+        eraseCard();
+        String count = ", total: {function: count, window: 1h}";
+
+        backfillMerchant(count);
+        backfillMerchant(count + ", mean: {function: avg, field: amount, window: 1h}");
+
+        assertThat(readAggregates("merchant", "m"))
+                .containsExactly(
+                        2 * SPEND,
+                        new AggregateValues.Incomplete((long) CHARGE_COUNT),
+                        new AggregateValues.Incomplete(null));
+    }
+
+    @Test
     void takesATombstoneOnlyAfterTheDeltasOfTheErasuresOwnEntry() {
         ByteWriter entry = TestReplica.beginEntry(TIME);
         replica.writeCommand(prepareWrite(FrameType.APPEND, encodeCharge(ERASED_CARD, 500)), TIME, entry);
@@ -246,7 +261,11 @@ class ErasureTest {
     }
 
     private void backfillMerchant(String aggregate) {
-        replica.applySchema(SCHEMA.parseSuccessor(new SchemaSource(TEMPLATE.formatted(aggregate), true), "s"), TIME);
+        replica.applySchema(
+                replica.getState()
+                        .getSchema()
+                        .parseSuccessor(new SchemaSource(TEMPLATE.formatted(aggregate), true), "s"),
+                TIME);
         replica.completeBackfill(TIME);
         deliverDeltas();
     }

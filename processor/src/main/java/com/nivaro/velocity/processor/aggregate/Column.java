@@ -129,6 +129,15 @@ public record Column(
                 && sliding.lengthMillis() <= maxMillis;
     }
 
+    /** Returns whether an {@code avg} or a {@code stddev} can have both this column and the different one {@code other}. */
+    boolean canCombineWith(Column other) {
+        return function.isInvertible()
+                && other.function.isInvertible()
+                && window.equals(other.window)
+                && condition.equals(other.condition)
+                && (field == null || other.field == null || field.equals(other.field));
+    }
+
     Column withWindow(TimeWindow otherWindow) {
         return new Column(function, field, condition, otherWindow, cap, term);
     }

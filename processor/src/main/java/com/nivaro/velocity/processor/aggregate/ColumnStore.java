@@ -1,6 +1,5 @@
 package com.nivaro.velocity.processor.aggregate;
 
-import com.nivaro.velocity.processor.definition.AggregateDefinition;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.window.AggregateTable;
 import com.nivaro.velocity.processor.window.EntryCursor;
@@ -236,16 +235,12 @@ public final class ColumnStore implements AutoCloseable {
                 .toList();
     }
 
-    /** Returns whether one of {@code aggregates} has the column of {@code coverage}, and one that was added at another time. */
-    public boolean isCombinedWithOtherEvents(Coverage coverage, List<AggregateDefinition> aggregates) {
-        return aggregates.stream().anyMatch(aggregate -> {
-            List<Integer> indexes =
-                    Column.listColumns(aggregate).stream().map(columns::indexOf).toList();
-            BitSet ownColumn = selectColumns(coverage::equals);
-            BitSet siblings = selectColumns(coverage::hasSameEvents);
-            return indexes.contains(ownColumn.nextSetBit(0))
-                    && !indexes.stream().allMatch(index -> index >= 0 && siblings.get(index));
-        });
+    /** Returns whether an aggregate of any version can combine the column of {@code coverage} with one that was added at another time. */
+    public boolean canCombineWithOtherEvents(Coverage coverage) {
+        Column own = columns.get(selectColumns(coverage::equals).nextSetBit(0));
+        BitSet siblings = selectColumns(coverage::hasSameEvents);
+        return IntStream.range(0, columns.size())
+                .anyMatch(index -> !siblings.get(index) && own.canCombineWith(columns.get(index)));
     }
 
     /** Returns the indexes of the added columns that match {@code condition}. */

@@ -154,16 +154,12 @@ public final class SchemaApplier {
 
     /**
      * A backfill omits erased events, which the older columns of a secondary key still count. If an {@code avg} or a {@code
-     * stddev} combines such a column with that of {@code coverage}, this returns the time up to which they can differ.
+     * stddev} can combine such a column with that of {@code coverage}, this returns the time up to which they can differ.
+     * A later version can add that aggregate without adding a column, so it need not be declared yet.
      */
     private long findErasedTime(KeyWindows key, Coverage coverage) {
         KeyDefinition definition = key.getDefinition();
-        KeyDefinition declared = windows.getSchema()
-                .getDeclaredStreams()
-                .get(definition.streamId())
-                .keys()
-                .get(definition.index());
-        if (!definition.isSecondary() || !key.getColumns().isCombinedWithOtherEvents(coverage, declared.aggregates())) {
+        if (!definition.isSecondary() || !key.getColumns().canCombineWithOtherEvents(coverage)) {
             return EventStatistics.NO_TIME;
         }
         return windows.getTombstones().listEntries().stream()

@@ -110,6 +110,7 @@ class ErasureApiTest {
             assertThatThrownBy(() -> client.readOutcomes(STREAM, cursor))
                     .hasFieldOrPropertyWithValue("code", ErrorCode.OUTCOMES_EXPIRED);
             ReadOptions skipping = ReadOptions.DEFAULTS.withExpiredSkipped();
+            assertThatThrownBy(() -> client.readOutcomes(STREAM, null)).hasMessageContaining("skip_erased");
             assertThatThrownBy(() -> readFeed(client, cursor, skipping)).hasMessageContaining("skip_erased");
             assertThat(readFeed(client, cursor, skipping.withErasedSkipped())).hasSize(MERCHANTS.size() + 1);
             client.checkpoint();
