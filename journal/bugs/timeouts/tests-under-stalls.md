@@ -2,7 +2,7 @@
 
 **Found** in CI, where nearly every run failed another test, and by running the tests of `server` and `cli` while a script stopped all or one of their processes for 30 to 700 ms, every 1.5 s on average.
 
-In each case the nodes behaved as the manual says, and the test assumed more.
+In each case of the table, the nodes behaved as the manual says, and the test assumed more.
 
 | The test assumed | What a stall does | Now |
 |---|---|---|
@@ -14,5 +14,8 @@ In each case the nodes behaved as the manual says, and the test assumed more.
 | A status has every counter and an owner | It lacks a node that is late, and the owner during a handover | The test waits |
 | 6,000 concurrent lookups succeed | Refusals by a damaged owner use up the client's budget for retries | Batches of 200 |
 | A partial answer lacks only the stopped sources | A source that stalls for 500 ms is missing too | The test waits for an exact answer |
+
+**The warm-up** was the one defect of the product. On starved CPUs even its throttled traffic outran a rebuild, which copied checkpoint after checkpoint until the time limit.
+A wait of more than 5 s now stops that traffic. With less than one CPU and pauses, neither version ended in 5 minutes; in three runs each, the new one completed four of the seven steps, and the old one at most one.
 
 **Wrong guess.** Longer timeouts alone. They do not help a retried refusal, because its last attempt is short whatever the timeout.

@@ -38,6 +38,7 @@ final class FaultScript {
     private static final Duration SHORT_PAUSE = Duration.ofMillis(80);
     private static final Duration DOWNTIME = Duration.ofMillis(100);
     private static final Duration THROTTLE_DELAY = Duration.ofSeconds(1);
+    private static final Duration SUSPENSION_DELAY = Duration.ofSeconds(5);
     private static final int REQUESTS_BETWEEN_FAULTS = 2000;
     private static final Duration COMPILATION_SAMPLE_TIME = Duration.ofMillis(500);
 
@@ -147,7 +148,7 @@ final class FaultScript {
     private void waitUntilRecovered(String fault) throws InterruptedException, TimeoutException {
         waitUntil(cluster::isServing);
         long answerCount = traffic.getAnswerCount() + REQUESTS_BETWEEN_FAULTS;
-        waitUntil(() -> traffic.getAnswerCount() >= answerCount);
+        waitUntil(() -> traffic.getAnswerCount() >= answerCount, /* needsTraffic= */ true);
         LOGGER.info("the temporary cluster has recovered from {}", fault);
     }
 
@@ -157,15 +158,25 @@ final class FaultScript {
         return call.join();
     }
 
-    /** A slow machine copies a checkpoint for longer than the short log lasts, unless the traffic yields. */
     private void waitUntil(BooleanSupplier condition) throws InterruptedException, TimeoutException {
+        waitUntil(condition, /* needsTraffic= */ false);
+    }
+
+    /** A slow machine copies a checkpoint for longer than the short log lasts, unless the traffic slows down or stops. */
+    private void waitUntil(BooleanSupplier condition, boolean needsTraffic)
+            throws InterruptedException, TimeoutException {
         long startNanos = MonotonicClock.nanoTime();
         do {
             requireRemainingTime();
             Thread.sleep(POLL_INTERVAL);
-            traffic.setThrottled(MonotonicClock.nanoTime() - startNanos > THROTTLE_DELAY.toNanos());
+            long waitNanos = MonotonicClock.nanoTime() - startNanos;
+            if (waitNanos > SUSPENSION_DELAY.toNanos() && !needsTraffic) {
+                traffic.setRate(SyntheticTraffic.Rate.NONE);
+            } else if (waitNanos > THROTTLE_DELAY.toNanos()) {
+                traffic.setRate(SyntheticTraffic.Rate.THROTTLED);
+            }
         } while (!condition.getAsBoolean());
-        traffic.setThrottled(false);
+        traffic.setRate(SyntheticTraffic.Rate.FULL);
     }
 
     private void requireRemainingTime() throws TimeoutException {

@@ -30,6 +30,12 @@ final class SyntheticTraffic implements AutoCloseable {
     /** A tick with this many requests in flight sends none, so cold code does not take the CPUs from the JIT. */
     private static final int MAX_IN_FLIGHT = 250;
 
+    enum Rate {
+        FULL,
+        THROTTLED,
+        NONE
+    }
+
     private final List<VelocityClient> clients;
     private final List<SyntheticRequests> streams;
     private final boolean hasRetention;
@@ -37,7 +43,7 @@ final class SyntheticTraffic implements AutoCloseable {
     private final LongAdder answerCount = new LongAdder();
     private final AtomicBoolean hasLoggedRefusal = new AtomicBoolean();
     private final Thread thread;
-    private volatile boolean isThrottled;
+    private volatile Rate rate = Rate.FULL;
     private volatile boolean isClosed;
 
     SyntheticTraffic(Schema schema, List<VelocityClient> clients) {
@@ -47,8 +53,8 @@ final class SyntheticTraffic implements AutoCloseable {
         thread = Thread.ofPlatform().name("warm-up-traffic").daemon().start(this::sendRequests);
     }
 
-    void setThrottled(boolean throttled) {
-        isThrottled = throttled;
+    void setRate(Rate value) {
+        rate = value;
     }
 
     long getAnswerCount() {
@@ -86,7 +92,11 @@ final class SyntheticTraffic implements AutoCloseable {
         ThreadLocalRandom random = ThreadLocalRandom.current();
         for (long tick = 1; !isClosed; tick++) {
             int count = tick % BURST_TICK_INTERVAL == 0 ? BURST_REQUEST_COUNT : random.nextInt(MAX_REQUESTS_PER_TICK);
-            count = isThrottled ? Math.min(count, MAX_THROTTLED_REQUESTS_PER_TICK) : count;
+            count = switch (rate) {
+                case FULL -> count;
+                case THROTTLED -> Math.min(count, MAX_THROTTLED_REQUESTS_PER_TICK);
+                case NONE -> 0;
+            };
             count = inFlightCount.get() < MAX_IN_FLIGHT ? count : 0;
             inFlightCount.addAndGet(count);
             for (int index = 0; index < count; index++) {

@@ -26,7 +26,7 @@ class WarmUpTest {
         NodeConfig config = createConfig();
         String schemaText = Files.readString(Path.of("../examples/scorer.yaml"));
 
-        new WarmUp(Duration.ofMinutes(5), /* waitsForCompilation= */ false)
+        new WarmUp(Duration.ofMinutes(15), /* waitsForCompilation= */ false)
                 .runBeforeRecovery(config, schemaText, null, () -> false);
 
         assertThat(config.dataDirectory().toFile().list()).containsExactly("warm-up.log");
