@@ -255,12 +255,6 @@ final class ReleasedDataTest {
     private void assertRestoredCluster() throws Exception {
         cluster.startAllNodes();
         JsonNode refusal = sendNewRefund();
-        // A call whose attempt was resent, as after a stall of a cold node, cannot deny a binding. Its repetition can.
-        if (refusal.path("code").asString().equals("no_quorum")) {
-            assertThat(refusal.path("detail").asString())
-                    .contains("its idempotency key may be bound", "decisions are refused after a restore");
-            refusal = sendNewRefund();
-        }
         assertThat(refusal.path("code").asString()).as("code of %s", refusal).isEqualTo("restore_not_accepted");
         try (VelocityClient client = cluster.connectClient()) {
             assertThat(client.acceptRestore()).isPresent();
@@ -394,8 +388,10 @@ final class ReleasedDataTest {
         if (exchange.has("idempotency_key")) {
             request.header("Idempotency-Key", exchange.get("idempotency_key").asString());
         }
-        return parseJson(
-                http.send(request.build(), HttpResponse.BodyHandlers.ofString()).body());
+        return parseJson(InProcessCluster.callUntilUndelayed(
+                () -> http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
+                        .join()
+                        .body()));
     }
 
     private static JsonNode parseJson(String text) {

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -40,6 +41,8 @@ final class RawHttpConnection implements AutoCloseable {
         }
     }
 
+    private static final int MAX_ATTEMPT_COUNT = 10;
+
     private final Socket socket;
     private final InputStream input;
 
@@ -65,7 +68,19 @@ final class RawHttpConnection implements AutoCloseable {
         return readResponse();
     }
 
+    /** Repeats the write, as a caller must, while the gateway has sent it twice and so cannot give a refusal's own code. */
     Response post(String target, String body, String... headers) throws IOException {
+        Response response;
+        int attemptCount = 0;
+        do {
+            response = postOnce(target, body, headers);
+        } while (Stream.of("may have taken effect", "idempotency key may be bound")
+                        .anyMatch(response.body()::contains)
+                && ++attemptCount < MAX_ATTEMPT_COUNT);
+        return response;
+    }
+
+    Response postOnce(String target, String body, String... headers) throws IOException {
         send(formatRequest("POST", target, body, headers));
         return readResponse();
     }
