@@ -10,7 +10,7 @@ All ran on a machine with a load of 50 to 160. The two fault suites shared 8 CPU
 
 ## The restore
 
-The files had been copied, and the restored nodes' logs were not kept. Restores of about 250 MiB took 23 s with 48 partitions and 21 s with 6, and none hung. Lack of CPU is likely, but not established.
+The files had been copied, and the restored nodes' logs were not kept. Restores of about 250 MiB took 23 s with 48 partitions and 21 s with 6, and none hung. [Later runs](final-checks-of-release-0.4.0.md#the-slow-restore) showed that it lacked CPU time.
 
 ## The audit after an accepted loss
 
