@@ -2,7 +2,9 @@ package com.nivaro.velocity.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.client.internal.call.FencingBarrier;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MonotonicClock;
@@ -22,6 +24,7 @@ class KeptOutcomeCheckTest extends FakeClusterFixture {
 
     private final FencingBarrier barrier = new FencingBarrier();
     private final List<FakeRequest> requests = new CopyOnWriteArrayList<>();
+    private volatile int erasedPartition = NO_PARTITION;
 
     @Test
     void fencesEveryPartitionOnceForEachLoss() {
@@ -47,12 +50,27 @@ class KeptOutcomeCheckTest extends FakeClusterFixture {
         assertThat(listPartitions(FrameType.FENCE_DECISIONS)).containsExactly(4);
     }
 
+    @Test
+    @ExpectedToFail(message = "the code for the idempotency key of another, erased card")
+    void reportsAConflictWithTheOutcomeOfAnErasedKey() {
+        erasedPartition = (cluster.layout.findPartition("4000") + 1) % FakeCluster.PARTITION_COUNT;
+
+        var refusal = (VelocityException)
+                catchThrowable(() -> checkKey("r1", 1, NO_PARTITION)).getCause();
+
+        assertThat(refusal.getCode())
+                .as("the code for the idempotency key of another, erased card")
+                .isEqualTo(ErrorCode.IDENTITY_CONFLICT);
+    }
+
     private void checkKey(String key, long timeline, int refusingPartition) {
         int lostPartition = cluster.layout.findPartition(key);
         requests.clear();
         cluster.handler = request -> {
             requests.add(request);
-            if (request.type() != FrameType.FENCE_DECISIONS) {
+            if (request.type() == FrameType.READ_OUTCOME && request.partition() == erasedPartition) {
+                request.refuse(ErrorCode.ERASED);
+            } else if (request.type() != FrameType.FENCE_DECISIONS) {
                 long epoch = request.partition() == lostPartition ? timeline * Timelines.EPOCHS_PER_TIMELINE : 1;
                 request.answerRead(epoch, writer -> writer.writeBoolean(false));
             } else if (request.partition() == refusingPartition) {
