@@ -17,7 +17,7 @@ from modules import CLASS_PATH_FILE, ROOT_DIRECTORY, Module, list_changed_module
 OUTPUT_DIRECTORY = ROOT_DIRECTORY / "target/test-results"
 MAVEN_COMMAND = ["./mvnw", "-q", "-B", "--no-transfer-progress"]
 # Most of the long jobs wait for a cluster of three nodes, whose timeouts assume that it gets CPU time.
-CPUS_PER_JOB = 4
+CPUS_PER_JOB = 5
 # Any change can break these: seeded faults in the simulator, and kills of real nodes.
 SMOKE_TEST_NAMES = ["RandomFaultsTest", "EndToEndTest"]
 LOG_TAIL_LINE_COUNT = 150
