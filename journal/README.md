@@ -7,6 +7,7 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 |---|---|
 | [`design/`](design/) | One entry for each key decision |
 | [`measurements/`](measurements/) | Benchmarks, checks and reviews of one commit, [the final checks of 0.4.0](measurements/final-checks-of-release-0.4.0.md), [an independent check](measurements/independent-check-of-scorer-and-failover.md) of the scorer's constructs and the failover, [another](measurements/independent-check-of-history-and-archive.md) of the history and the archive, [a third](measurements/independent-check-of-release-0.4.0.md) of every promise of 0.4.0, and [where the time goes](measurements/where-the-time-goes.md) at full size |
+| [`measurements/`](measurements/) | Benchmarks, checks and reviews of one commit, [an independent check](measurements/independent-check-of-scorer-and-failover.md) of the scorer's constructs and the failover, [another](measurements/independent-check-of-history-and-archive.md) of the history and the archive, [the performance runs of 0.4.0](measurements/performance-of-release-0.4.0.md), and [where the time goes](measurements/where-the-time-goes.md) at full size |
 | [`bugs/`](bugs/) | One entry for each bug, by area: its cause, its test and the cost of its fix |
 
 ## The current entry of each key decision
