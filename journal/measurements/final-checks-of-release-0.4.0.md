@@ -78,7 +78,7 @@ There are 145 cases without their controls. The nodes ran without a warm-up, and
 | Pipelined status requests | Its handshake was that of 0.2.0. With the new one no append failed, but the median was 433 ms against a limit of 100 | Passed with 26 ms |
 | The heap with 96 partitions | It appended only 457 and 365 MiB of 512 in its time. No node ended | Passed with 640 MiB |
 
-When 500 or 1,000 HTTP connections each pipeline 100 reads to one node at once, another caller's append to that node can wait for 1 to 2.5 s, and get the retryable `overloaded`.
+When 500 or 1,000 HTTP connections each pipeline 100 reads to one node at once, another caller's append to that node can wait for 1 to 2.5 s, and get the retryable `overloaded`. On an idle machine the script passed once with `ce728e2f`, and its slowest append took 524 ms.
 Release 0.3.0 [did so too](checks-of-release-0.3.0.md#after-the-last-fixes) on a busy machine, and passed on a quiet one. The candidate was not tried on a quiet machine.
 
 ## A fresh clone

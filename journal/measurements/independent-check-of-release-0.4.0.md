@@ -16,7 +16,7 @@ Each was shown at least twice on unchanged programs, and not without its trigger
 | `status` reported no unpurged erasure while a drained node's log still had the key's data | Every kind of marked value was in one file of `wal/`. That node purges its log on a schedule of its own | The manual now says so |
 | `backup --key-file` into a new directory failed | `does not exist`, also with `--follow` | Fixed by `c7e6d307` |
 | After a purge, a listing of another key took 5 to 10 times as long | The median for 1,000 events rose from 85 to 959 ms. On starved CPUs, six such clients got only `overloaded` for 200 s | Fixed by `2ec2aacd`: 59 to 67 ms before a purge, and 72 to 76 ms after it |
-| After accepted data loss, a decision on another key that reuses an erased key's idempotency key fails with `erased` instead of `identity_conflict` | 20 of 20 such requests in each of five runs. They have no effect | Open |
+| After accepted data loss, a decision on another key that reuses an erased key's idempotency key fails with `erased` instead of `identity_conflict` | 20 of 20 such requests in each of five runs. They have no effect | Open, with a test in `KeptOutcomeCheckTest` that is expected to fail |
 
 ## Method
 
@@ -76,7 +76,7 @@ Separate scripts checked the promises below. All passed, apart from the finds.
 
 ## Runs
 
-The requests are those of the record. Runs 12 and 15 are the complete checks.
+The requests are those of the record. Runs 12, 15 and 16 are the complete checks.
 
 | Run | Commit | What | Requests | Result |
 |---:|---|---|---:|---|
@@ -95,6 +95,8 @@ The requests are those of the record. Runs 12 and 15 are the complete checks.
 | 13 | `b7c68b7b` | Run 6 again | 20,617 | No violation |
 | 14 | `b7c68b7b` | The ledger with 111 erasures, accepted data loss and a kill of all nodes | | No violation in 59,291 appends |
 | 15 | `6031630f` | The whole check, in 497 s, after the fixes. The part Three had no time for its last cut | 126,637 | No violation in 418,777 values and 333 erasures, nor in the generator's 47,597 events |
+| 16 | `be3da2a8` | The whole check on the final code, in 417 s, with no fault skipped | 108,186 | No violation in 386,055 values and 381 erasures, nor in the generator's 47,587 events |
+| 17 | `be3da2a8` | A further run, with the nodes' warm-up | 29,915 | No violation |
 
 In run 6, a node ran its shutdown hook and exited with status 0 during short pauses. Its log shows no error, so the likely cause is a signal from another process; the machine reused its process ids within minutes. That is not proven.
 The recorder has logged the sender of each such signal since. No node has exited again, also not in run 13, which has the same seed and steps.

@@ -21,7 +21,16 @@ One machine made these runs, in this order. The window was full. The run at 1,00
 Eight of the 600 seconds at 250,000/s had a p99.9 above 20 ms, and twelve at 1,000,000/s. The longest request, of 115 ms, was not beside a slow fsync, and was not traced. The generator took 2.19 and 3.37 CPUs.
 The scorer's run is invalid. It was the machine's first, and its virtual CPUs waited 237 s for the host, against 2 to 17 s in the other three.
 A repetition at 160,000/s, again a machine's first run, was invalid too (delay 1.04, steal 0.54%, a wait of 20 s): p50 7.7 ms, p99.9 29.8 ms, 17,131 late and 86.6 µs, without an error. Its last 11 seconds each had a p99.9 of 11 to 13 ms.
-So the candidate has no valid run of the scorer, and a regression since the run that held is not excluded.
+To exclude a regression, the build that had held and the final code then alternated at 160,000/s, with a warm-up of 20 s. No request failed, and no run had a violation.
+
+| Nodes | p50; p99.9 ms | Late | CPU µs | Steal; delay | Result |
+|---|---|---:|---:|---|---|
+| `88493266` † | 10.5; 77.5 | 476,132 | 106.2 | **1.23%**; **4.77** | Invalid |
+| `47797114` | 7.3; 15.3 | 256 | 79.7 | 0.23%; 0.98 | Held |
+| `88493266` † | 7.7; 29.3 | 11,462 | 81.3 | 0.75%; **1.45** | Invalid |
+| `47797114` | 7.5; 13.7 | 526 | 78.3 | 0.23%; 0.98 | Held |
+
+So the misses follow the host, not the commit, and this rate has little margin.
 
 `benchmarks/replay --events 12000000 --cpus 0-7` replayed 272,000 events/s from CSV at 25.1 µs and 4,363 MiB, and 278,000/s from Parquet at 24.2 µs and 6,372 MiB.
 
