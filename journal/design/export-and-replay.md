@@ -73,5 +73,5 @@ Four builds ran at once on four CPUs of a busy machine, three times: 2 million e
 The profile had promised 2 to 3% for the last row, and no run showed it, so the library writes all columns again. The changes to apply did not show either: at two charges a day most sections of a record are new or expired, which takes the general path.
 Prefetching the records of 16 rows was not measured by itself. PyArrow and DuckDB found all 72 columns of the 2 million rows equal before and after.
 
-**The rate on an idle machine has not been measured again.** 30% less CPU time would make the 193,000 events/s about 275,000, and a little more in a long run, so the goal of 300,000 is probably still missed.
+On an idle machine, a replay of 12 million events [reached 272,000 and 278,000 events/s](../measurements/performance-of-release-0.4.0.md), so the goal of 300,000 is **still missed**.
 Without the JIT compiler, what remains is the primary partitions' apply 33%, the output 16%, secondary keys 14%, garbage collection 7%, and storing the events 5%.
