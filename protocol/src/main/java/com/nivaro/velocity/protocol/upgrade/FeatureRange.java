@@ -12,11 +12,14 @@ public record FeatureRange(int minLevel, int maxLevel) {
     /** The level of release 0.3.0. */
     public static final int SECOND_LEVEL = 2;
 
-    /** The level of release 0.4.0, whose behaviours {@link Feature} names. */
+    /** The level of release 0.4.0. {@link Feature} names the behaviours of this level and of later ones. */
     public static final int THIRD_LEVEL = 3;
 
+    /** The level of release 0.5.0. */
+    public static final int FOURTH_LEVEL = 4;
+
     /** A release that adds a peer message, a log command or a file format raises {@code maxLevel} by one. */
-    public static final FeatureRange CURRENT_BUILD = new FeatureRange(SECOND_LEVEL, THIRD_LEVEL);
+    public static final FeatureRange CURRENT_BUILD = new FeatureRange(SECOND_LEVEL, FOURTH_LEVEL);
 
     /** The names of a node's counters. */
     public static final String MIN_LEVEL_COUNTER = "min_feature_level";
