@@ -1,7 +1,7 @@
 package com.nivaro.velocity.server.storage;
 
 import com.nivaro.velocity.engine.host.FetchRequest;
-import com.nivaro.velocity.processor.LineageAncestry;
+import com.nivaro.velocity.processor.state.CheckpointAncestry;
 import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -100,7 +100,8 @@ public final class CheckpointTransfers {
         try {
             var options = new ReceiveOptions(
                     request.minimumIndex(),
-                    new LineageAncestry(target.schema(), target.partition(), target.partitionCount()),
+                    // Nothing proves yet that a catch-up by records is complete, so it copies files.
+                    CheckpointAncestry.UNKNOWN,
                     request.trustsOwnRecords(),
                     sourceNodeId == request.sourceNodeId()
                             ? OptionalLong.empty()

@@ -80,7 +80,7 @@ final class CheckpointSender {
             stream.sendMessage(encodeListing(Offer.listOffers(snapshot)));
             List<TransferFile> requestedFiles = request.tailStart() == null
                     ? receiveRequestedFiles(stream, snapshot)
-                    : offerTail(stream, snapshot, request.tailStart(), request.baseDigest(), pacer);
+                    : offerTail(stream, snapshot, request.tailStart(), request, pacer);
             for (TransferFile file : requestedFiles) {
                 file.sendContent(stream, snapshot.directory().resolve(file.name()), pacer);
             }
@@ -133,12 +133,13 @@ final class CheckpointSender {
 
     /** Sends the records after {@code start} if the receiver asks for them, and returns the files that it asks for. */
     private List<TransferFile> offerTail(
-            TransferStream stream, CheckpointSnapshot snapshot, TailStart start, long baseDigest, Pacer pacer)
+            TransferStream stream, CheckpointSnapshot snapshot, TailStart start, TransferRequest request, Pacer pacer)
             throws IOException {
         Manifest manifest = Manifest.readFrom(snapshot.directory(), partition);
         try (var tail = new SegmentTail(snapshot.directory(), manifest.history().segments(), start)) {
-            TailOffer offer = manifest.checkpoint() != null && tail.canBeAppended()
-                    ? new TailOffer(tail.countStoredBytes(), hasHadDigest.test(baseDigest), manifest.checkpoint())
+            TailOffer offer = request.provesRecords() && manifest.checkpoint() != null && tail.canBeAppended()
+                    ? new TailOffer(
+                            tail.countStoredBytes(), hasHadDigest.test(request.baseDigest()), manifest.checkpoint())
                     : null;
             TailOffer.sendOffer(offer, stream);
             List<TransferFile> requestedFiles = receiveRequestedFiles(stream, snapshot);

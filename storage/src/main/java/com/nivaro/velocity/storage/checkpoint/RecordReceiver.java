@@ -51,9 +51,14 @@ final class RecordReceiver {
         nextStart = base.start();
     }
 
-    /** Moves the base to this receiver's directory. It links the files that it need not append to, and copies the others. */
+    /**
+     * Moves the base, without its spilled deltas, to this receiver's directory. It links the files that it need not append to,
+     * and copies the others.
+     */
     void adoptBase() throws IOException {
+        SegmentState segments = base.history().segments().dropOutbox();
         if (base.directory().equals(directory)) {
+            commitProgress(base.history().withSegments(segments), base.newest());
             return;
         }
         deleteDirectory(directory, context);
@@ -61,16 +66,14 @@ final class RecordReceiver {
         // The replica's store may append to a linked segment again, after the length that this one reads. A longer file
         // may have the rest of a reused one, which sealing would keep on disk.
         Set<String> exactNames = new HashSet<>();
-        for (Map.Entry<String, Long> file :
-                base.history().segments().listFiles().entrySet()) {
+        for (Map.Entry<String, Long> file : segments.listFiles().entrySet()) {
             if (Files.size(base.directory().resolve(file.getKey())) == file.getValue()) {
                 exactNames.add(file.getKey());
             }
         }
-        HistoryState history =
-                base.history().withSegments(base.history().segments().sealFiles(exactNames));
+        HistoryState history = base.history().withSegments(segments.sealFiles(exactNames));
         Set<String> immutableNames = history.listImmutableFiles();
-        for (Map.Entry<String, Long> file : new TreeMap<>(base.history().listFiles()).entrySet()) {
+        for (Map.Entry<String, Long> file : new TreeMap<>(history.listFiles()).entrySet()) {
             Path source = base.directory().resolve(file.getKey());
             Path target = directory.resolve(file.getKey());
             if (immutableNames.contains(file.getKey())) {

@@ -5,9 +5,13 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 
 import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.RecordExpiry;
+import com.nivaro.velocity.processor.format.RecordPurge;
 import com.nivaro.velocity.processor.format.RecordScan;
+import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.record.RecordGeneration;
 import com.nivaro.velocity.processor.state.CheckpointCut;
+import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
@@ -22,6 +26,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -225,6 +230,24 @@ final class StoreFixture implements AutoCloseable {
     /** Writes the next checkpoint with the records that {@code source} puts. */
     void writeRecords(RecordExpiry expiry, Consumer<RecordGeneration> source) throws IOException {
         writeCut(getIndex() + 1, expiry, source);
+    }
+
+    /** Erases primary keys of stream 0, and writes empty checkpoints until a purge has removed them. */
+    void purgeKeys(List<String> names) throws IOException {
+        long offset = getIndex() + 1;
+        List<Tombstones.Entry> entries = new ArrayList<>();
+        for (String name : names) {
+            var key = new ByteWriter();
+            PackedText.write(key, name);
+            entries.add(new Tombstones.Entry(Tombstone.create(0, key.getArray(), 0, key.getSize()), offset, 0));
+        }
+        var purge = new RecordPurge(new Tombstones(entries), offset, offset);
+        // A purge with the start time 0 delays no later one.
+        var expiry = new RecordExpiry(0, Long.MIN_VALUE, Long.MIN_VALUE, List.of(), Set.of(), true, purge);
+        while (Manifest.readFrom(getRoot(), 0).purge().purgedOffset() < offset) {
+            writeRecords(expiry, _ -> {});
+            runMaintenance();
+        }
     }
 
     private void writeCut(long index, RecordExpiry expiry, Consumer<RecordGeneration> source) throws IOException {

@@ -14,8 +14,12 @@ final class TestRecords {
     static byte[] createEventKey(int streamId, String id) {
         var identity = new ByteWriter();
         PackedText.write(identity, id);
-        PackedText.write(identity, "card-" + id.hashCode() % 1000);
+        PackedText.write(identity, getCardName(id));
         return RecordKeys.createEventKey(streamId, identity.getArray(), 0, identity.getSize());
+    }
+
+    static String getCardName(String eventId) {
+        return "card-" + eventId.hashCode() % 1000;
     }
 
     /** The event has the header of release 0.1.0, and a hash of {@code offset} as its field. */

@@ -22,10 +22,21 @@ final class PackedBlocks {
     private PackedBlocks() {}
 
     static void appendItem(BlockWriter writer, long sortKey, int pageIndex, ByteWriter groups) throws IOException {
-        if (pageIndex == 0 || !groups.isEmpty()) {
-            ByteWriter item = new ByteWriter().writeVarLong(pageIndex).writeSizedBytes(groups.toByteArray());
-            writer.appendItem(sortKey, item.getArray(), 0, item.getSize());
+        appendItems(writer, sortKey, writeItem(pageIndex, groups, new ByteWriter()));
+    }
+
+    /** Adds the results of {@link #writeItem} to one block. */
+    static void appendItems(BlockWriter writer, long sortKey, ByteWriter items) throws IOException {
+        if (!items.isEmpty()) {
+            writer.appendItem(sortKey, items.getArray(), 0, items.getSize());
         }
+    }
+
+    /** Adds an item to {@code items}, and returns that writer. */
+    static ByteWriter writeItem(int pageIndex, ByteWriter groups, ByteWriter items) {
+        return pageIndex == 0 || !groups.isEmpty()
+                ? items.writeVarLong(pageIndex).writeSizedBytes(groups.toByteArray())
+                : items;
     }
 
     /** A block of a segment that has not been rewritten is one item. */

@@ -45,7 +45,6 @@ public final class SegmentPurger {
     private final ByteWriter scratch = new ByteWriter();
     private final ByteWriter groups = new ByteWriter();
     private long deletedCount;
-    private long sortKey;
 
     SegmentPurger(
             StoreContext context,
@@ -78,7 +77,6 @@ public final class SegmentPurger {
                 return source;
             }
             deletedCount = 0;
-            sortKey = 0;
             context.spareFiles()
                     .supplyFile(
                             context.directory().resolve(target.getName()),
@@ -112,11 +110,11 @@ public final class SegmentPurger {
         return true;
     }
 
+    /** The items of {@code block} stay together, because its sort key is right only for the first. */
     private void copyBlock(Segment source, Block block, TextSource texts, BlockWriter writer) throws IOException {
         requireRunning();
-        sortKey = Math.max(sortKey, block.sortKey());
+        var items = new ByteWriter();
         for (PackedBlocks.Item item : PackedBlocks.listItems(source, block)) {
-            long itemSortKey = sortKey;
             groups.clear();
             for (ByteReader content = item.groups(); content.hasRemaining(); ) {
                 int start = content.getOffset();
@@ -128,12 +126,10 @@ public final class SegmentPurger {
                 } else {
                     filterGroup(group, erasedRows);
                 }
-                if (group.hasFirstVersions()) {
-                    sortKey = group.getOffset(group.getRowCount() - 1) + 1;
-                }
             }
-            PackedBlocks.appendItem(writer, itemSortKey, item.pageIndex(), groups);
+            PackedBlocks.writeItem(item.pageIndex(), groups, items);
         }
+        PackedBlocks.appendItems(writer, block.sortKey(), items);
     }
 
     /** The erased outcomes follow as a group of their own. */

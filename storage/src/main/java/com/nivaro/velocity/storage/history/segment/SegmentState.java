@@ -102,6 +102,14 @@ public record SegmentState(
         return new SegmentState(nextFileId, sealed, dictionaries, endOffsets);
     }
 
+    /** Returns this state without the spilled deltas, which only its own checkpoint can find. */
+    public SegmentState dropOutbox() {
+        List<Segment> kept = segments.stream()
+                .filter(segment -> segment.kind() != SegmentKind.OUTBOX)
+                .toList();
+        return new SegmentState(nextFileId, kept, dictionaries, endOffsets);
+    }
+
     /** Returns this state with the end offsets of {@code other}, which has at least the same events. */
     public SegmentState withEndOffsets(SegmentState other) {
         return new SegmentState(nextFileId, segments, dictionaries, other.endOffsets);

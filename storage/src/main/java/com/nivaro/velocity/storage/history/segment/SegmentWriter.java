@@ -144,7 +144,8 @@ final class SegmentWriter {
         Segment segment = draft.openSegment(kind, streamId, logTime);
         Dictionary dictionary = kind == SegmentKind.EVENTS ? draft.loadDictionary(segment.dictionaryId()) : null;
         BlockWriter writer = draft.getWriter(segment);
-        long sortKey = kind == SegmentKind.EVENTS ? segment.endOffset() : logIndex;
+        // After a catch-up, the stream can end later than its open segment.
+        long sortKey = kind == SegmentKind.EVENTS ? draft.getEndOffset(streamId) : logIndex;
         sortKey = leadingRows.writeRows(segment, writer, dictionary, sortKey, sink);
         otherRows.writeRows(segment, writer, dictionary, sortKey, sink);
         long writtenOffset = kind == SegmentKind.EVENTS ? sortKey : 0;

@@ -8,7 +8,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Which records a store has, in terms that every replica of its partition can find in its own segments.
+ * Which records a store has, in terms that every replica of its partition can find in its own segments. It includes
+ * no spilled deltas, because each replica cuts its own blocks.
  *
  * @param logIndex the store has the records of each series without events up to this log entry
  * @param positions for a series of events, the log offset after its newest first version; for another series, a log
@@ -57,6 +58,9 @@ public record TailStart(long logIndex, Map<SegmentSeries, Long> positions, boole
     }
 
     long getPosition(SegmentSeries series) {
+        if (series.kind() == SegmentKind.OUTBOX) {
+            return 0;
+        }
         return positions.getOrDefault(series, series.hasEvents() ? 0 : logIndex);
     }
 }
