@@ -28,8 +28,10 @@ from typing import Any
 Json = dict[str, Any]
 
 CARDS = [f"55000000000000{index:02}" for index in range(8)]
+ACCOUNTS = [f"account-{index}" for index in range(4)]
 MERCHANTS = ["m0", "m1", "Café, Süd"]
 HOUR_MILLIS = 3_600_000
+ARCHIVE_DELAY_SECONDS = 10
 NODE_IDS = (1, 2, 3)
 
 
@@ -41,6 +43,7 @@ class Cluster:
         self.directory = directory
         self.base_port = base_port
         self.writes: list[Json] = []
+        self.erased_accounts: set[str] = set()
 
     def run_command(self, *arguments: object) -> str:
         command = [self.launcher, *map(str, arguments), "--directory", str(self.directory)]
@@ -148,6 +151,42 @@ def write_traffic(cluster: Cluster, phase: str, extra_fields: Json) -> None:
         )
     cluster.run_decision("transactions", "refund", f"{phase}-absent", key=CARDS[0], event_id="absent")
     cluster.run_decision("defects", "tagged", f"{phase}-tagged", key=CARDS[0], event_id=f"{phase}-capped-0")
+    write_account_traffic(cluster, phase)
+
+
+def write_account_traffic(cluster: Cluster, phase: str) -> None:
+    for index, account in enumerate(ACCOUNTS):
+        if account in cluster.erased_accounts:
+            continue
+        fields = {"account": account, "card": phase, "merchant": MERCHANTS[index % 3], "amount": 100 + index}
+        cluster.append_event("accounts", f"{phase}-plain", fields | {"amount": 40})
+        cluster.append_event("accounts", f"{phase}-approved", fields, decision="authorize")
+        recorded = {"outcome": "approved", "decision_id": "none"}
+        cluster.append_event("accounts", f"{phase}-recorded", fields, decision="authorize", **recorded)
+        cluster.run_decision("accounts", "block", f"{phase}-block-{index}", key=f"{account},{phase}")
+        cluster.append_event("accounts", f"{phase}-declined", fields, decision="authorize")
+        for event_id in (f"{phase}-recorded", f"{phase}-absent"):
+            cluster.run_decision("accounts", "reverse", f"{event_id}-reverse-{index}", key=account, event_id=event_id)
+
+
+def erase_account(cluster: Cluster, account: str) -> None:
+    answer = cluster.send_request({"path": "accounts/keys/erase", "body": {"key": account}})
+    if "code" in answer:
+        raise RuntimeError(f"the erasure of account={account} failed: {answer}")
+    cluster.erased_accounts.add(account)
+
+
+@contextlib.contextmanager
+def follow_cluster(cluster: Cluster, target: Path) -> Iterator[None]:
+    """Archives the cluster. The follower is killed at the end, as when all machines are lost."""
+    command = [cluster.launcher, "backup", "--follow", "--directory", str(cluster.directory), str(target)]
+    with subprocess.Popen(command) as follower:
+        try:
+            time.sleep(ARCHIVE_DELAY_SECONDS)
+            yield
+            time.sleep(ARCHIVE_DELAY_SECONDS)
+        finally:
+            follower.kill()
 
 
 def accept_data_loss(cluster: Cluster) -> None:
@@ -161,7 +200,7 @@ def accept_data_loss(cluster: Cluster) -> None:
         time.sleep(10)
         for node_id in NODE_IDS[:2]:
             if "accept-data-loss" in cluster.get_status():
-                cluster.run_command("node", "accept-data-loss", node_id)
+                cluster.run_command("node", "accept-data-loss", node_id, "--give-up", NODE_IDS[2])
                 time.sleep(5)
         write_traffic(cluster, "timeline", {})
     finally:
@@ -202,6 +241,10 @@ def list_reads(writes: list[Json]) -> list[Json]:
         ("transactions", "card_merchant", f"{CARDS[0]},m0"),
     ]
     keys += [("logins", "user", "u1"), ("logins", "address", "a0"), ("defects", "card", CARDS[0])]
+    keys += [("accounts", "merchant", merchant) for merchant in MERCHANTS]
+    for account in ACCOUNTS:
+        keys += [("accounts", "account", account), ("accounts", "account_merchant", f"{account},m0")]
+        keys += [("accounts", "card", f"{account},{phase}") for phase in ("first", "logged")]
     paths = [f"{stream}/keys/{name}/{urllib.parse.quote(value)}" for stream, name, value in keys]
     paths += [f"transactions/keys/card/{card}/state" for card in CARDS]
     for write in writes:
@@ -223,12 +266,16 @@ def write_data(cluster: Cluster, restored: Cluster, work_directory: Path, output
     accept_data_loss(cluster)
     cluster.run_command("schema", "apply", write_schema(work_directory, 2), "--backfill")
     write_traffic(cluster, "checkpointed", {"fee": 7})
+    erase_account(cluster, ACCOUNTS[-1])
     cluster.run_command("checkpoint")
     cursor = cluster.send_request({"path": "transactions/outcomes"})["cursor"]
     cluster.run_command("schema", "apply", write_schema(work_directory, 3))
-    write_traffic(cluster, "logged", {"fee": 9})
-    with write_concurrently(cluster):
-        cluster.run_command("backup", work_directory / "backup")
+    with follow_cluster(cluster, work_directory / "archive"):
+        write_traffic(cluster, "logged", {"fee": 9})
+        erase_account(cluster, ACCOUNTS[-2])
+        cluster.run_decision("accounts", "pay", "archived", key=ACCOUNTS[0], event_id="logged-plain")
+        with write_concurrently(cluster):
+            cluster.run_command("backup", work_directory / "backup")
     exchanges = [
         {**request, "answer": cluster.send_request(request)} for request in list_reads(cluster.writes) + cluster.writes
     ]
@@ -249,7 +296,8 @@ def write_data(cluster: Cluster, restored: Cluster, work_directory: Path, output
         "secret": secret_file.read_text(),
         "end_time": int(time.time() * 1000),
     }
-    shutil.make_archive(str(output_directory / "backup"), "zip", work_directory / "backup")
+    for name in ("backup", "archive"):
+        shutil.make_archive(str(output_directory / name), "zip", work_directory / name)
     (work_directory / "recording").mkdir()
     (work_directory / "recording/recording.json").write_text(json.dumps(recording, indent=1))
     shutil.make_archive(str(output_directory / "recording"), "zip", work_directory / "recording")

@@ -32,7 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 15, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ReleaseUpgradeTest {
     private static final Path RELEASE_DIRECTORY = Path.of("../target/previous-release");
-    private static final int RELEASE_LEVEL = 2;
+    private static final int RELEASE_LEVEL = 3;
     private static final Duration HEALTH_TIMEOUT = Duration.ofMinutes(2);
 
     @TempDir

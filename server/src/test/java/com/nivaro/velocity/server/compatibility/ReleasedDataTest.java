@@ -56,7 +56,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Opens the data that a release wrote, and expects the answers that it gave. See {@code compatibility/}. */
 @Tag("extended")
 @ParameterizedClass
-@ValueSource(strings = {ReleasedDataTest.FIRST_RELEASE, "0.2.0", "0.3.0"})
+@ValueSource(strings = {ReleasedDataTest.FIRST_RELEASE, "0.2.0", "0.3.0", "0.4.0"})
 final class ReleasedDataTest {
     static final String FIRST_RELEASE = "0.1.0";
 
@@ -125,9 +125,35 @@ final class ReleasedDataTest {
     }
 
     @Test
-    void restoresABackup() throws Exception {
-        Path backupDirectory = directory.resolve("backup");
-        extractArchive("backup.zip", backupDirectory);
+    void servesDataDirectoriesAtTheHighestLevel() throws Exception {
+        createCluster(UUID.fromString(recording.get("cluster_id").asString()));
+        installDataDirectories("cluster.zip");
+        cluster.startAllNodes();
+
+        try (VelocityClient client = cluster.connectClient()) {
+            finalizeUpgrade(client);
+            client.checkpoint();
+        }
+        cluster.stopAllNodes();
+        cluster.deleteData(3, "");
+        cluster.startAllNodes();
+
+        assertRecordedAnswers();
+    }
+
+    @Test
+    void restoresEachTarget() throws Exception {
+        restoreTarget("backup");
+        if (Files.exists(getReleaseFile("archive.zip"))) {
+            cluster.close();
+            directory = Files.createDirectory(directory.resolve("second"));
+            restoreTarget("archive");
+        }
+    }
+
+    private void restoreTarget(String name) throws Exception {
+        Path backupDirectory = directory.resolve(name);
+        extractArchive(name + ".zip", backupDirectory);
         StoredBackups backups = new StoredBackups(backupDirectory);
         assertThat(backups.verifyBackups(null).problems()).isEmpty();
         NodeRestore restore = backups.openBackup(null);
@@ -231,11 +257,7 @@ final class ReleasedDataTest {
         // The cluster has the time of the recording, and a backup refuses that from a client that checks clocks.
         try (VelocityClient client =
                 cluster.createClientBuilder().checkClock(false).connect()) {
-            var command = new MetadataCommand.FinalizeUpgrade(FeatureRange.THIRD_LEVEL, true);
-            InProcessCluster.waitUntil(
-                    "level 3 is active",
-                    () -> catchThrowable(() -> client.submitMetadataCommand(command, false)) == null
-                            && client.getMetadata().featureLevels().isLevelActive(FeatureRange.THIRD_LEVEL));
+            finalizeUpgrade(client);
             new BackupRun(client, backupDirectory, new BackupRun.Options(null, 1L << 40, _ -> {})).takeBackup();
         }
         new StoredBackups(backupDirectory).openBackup(null).requireStableDecisionIds();
@@ -245,6 +267,15 @@ final class ReleasedDataTest {
                 .as("decision_id of a new key with quotes")
                 .isEqualTo(computeDecisionId("later"));
         assertQuotedKeysKeepTheirIdentity();
+    }
+
+    private static void finalizeUpgrade(VelocityClient client) {
+        int level = FeatureRange.CURRENT_BUILD.maxLevel();
+        var command = new MetadataCommand.FinalizeUpgrade(level, true);
+        InProcessCluster.waitUntil(
+                "the highest level is active",
+                () -> catchThrowable(() -> client.submitMetadataCommand(command, false)) == null
+                        && client.getMetadata().featureLevels().isLevelActive(level));
     }
 
     private static String computeDecisionId(String hashedKey) {
