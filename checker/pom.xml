@@ -4,7 +4,7 @@
   <parent>
     <groupId>com.nivaro.velocity</groupId>
     <artifactId>velocity-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>velocity-checker</artifactId>
   <dependencies>

@@ -24,7 +24,7 @@
     <dependency>
       <groupId>com.nivaro.velocity</groupId>
       <artifactId>velocity-client</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
     </dependency>
     <!-- The client logs through SLF4J; any provider works. -->
     <dependency>

@@ -36,7 +36,7 @@
     <dependency>
       <groupId>com.nivaro.velocity</groupId>
       <artifactId>velocity-client</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
     </dependency>
     <dependency>
       <groupId>io.vertx</groupId>

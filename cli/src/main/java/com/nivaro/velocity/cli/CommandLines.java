@@ -18,7 +18,7 @@ import picocli.CommandLine.ParseResult;
 
 /** Parses and runs commands. A command fails by throwing an exception, whose message is printed. */
 final class CommandLines {
-    static final String VERSION = "velocity 0.4.0";
+    static final String VERSION = "velocity 0.5.0";
 
     private CommandLines() {}
 
