@@ -31,6 +31,9 @@ final class PendingRead {
 
     long checkpointIndex = -1;
 
+    /** If positive, its listing had an event that has expired at this time, so it is repeated as of such a log time. */
+    long minLogTime;
+
     /** What its lookup counts against the {@code RecordBudget}. */
     long budgetBytes;
 

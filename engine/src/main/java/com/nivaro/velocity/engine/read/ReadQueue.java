@@ -402,6 +402,16 @@ public final class ReadQueue {
 
     /** The answer has the position and the freshness of this instant. */
     private void queryHistory(PendingRead read, HistoryRead historyRead, boolean isStale, long nowNanos) {
+        long clusterTime = Math.max(state.getLogTime(), context.clock().getTimeMillis());
+        long asOf = read.minLogTime > 0 ? state.getLogTime() : clusterTime;
+        long stalenessMillis = isStale ? staleness.computeMillis(read.freshness, clusterTime, nowNanos) : 0;
+        if (asOf < read.minLogTime) {
+            stalenessMillis = staleness.extendToLogTime(stalenessMillis, clusterTime - asOf, nowNanos);
+            if (!isStale || !canAnswerAtLogTime(read, stalenessMillis, nowNanos)) {
+                awaitLogTime(read, nowNanos);
+                return;
+            }
+        }
         if (nowNanos >= read.request.deadlineNanos()) {
             read.request.refuse(ErrorCode.OVERLOADED, "the replica could not read its history in time");
             return;
@@ -419,9 +429,8 @@ public final class ReadQueue {
             blockRead(read, blockedReads);
             return;
         }
-        long asOf = Math.max(state.getLogTime(), context.clock().getTimeMillis());
         var header = new ByteWriter();
-        writeHeader(asOf, isStale, isStale ? staleness.computeMillis(read.freshness, asOf, nowNanos) : 0, header);
+        writeHeader(asOf, isStale, stalenessMillis, header);
         HistoryQuery query = historyRead.beginQuery();
         setBudgetBytes(read, HistoryQuery.MAX_ANSWER_BYTES);
         pendingWeight += read.weight;
@@ -434,6 +443,9 @@ public final class ReadQueue {
             if (refusal != null) {
                 read.request.refuse(refusal);
             } else if (isComplete && answer == null) {
+                dueReads.add(read);
+            } else if (isComplete && read.minLogTime == 0 && query.hasExpiredEvent(asOf)) {
+                read.minLogTime = asOf;
                 dueReads.add(read);
             } else {
                 setBudgetBytes(read, 0);

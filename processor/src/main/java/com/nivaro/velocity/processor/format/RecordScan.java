@@ -28,7 +28,7 @@ public interface RecordScan {
 
     /**
      * Returns a visitor to which the store may pass any group of events instead of their records, or null if the scan needs
-     * whole records. A group may begin before {@link #getStartOffset}.
+     * whole records.
      */
     default EventColumns.@Nullable Visitor findColumnVisitor() {
         return null;

@@ -10,6 +10,7 @@ import com.nivaro.velocity.processor.format.StoredHistory;
 import com.nivaro.velocity.processor.state.ApplyProgress;
 import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.processor.state.RecentRecords;
+import com.nivaro.velocity.processor.state.RetentionHorizon;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -46,6 +47,8 @@ public final class EventListing implements HistoryQuery {
     private final RecentHistory recent;
     private final long endOffset;
     private final long cutoffTime;
+    private final RetentionHorizon horizon;
+    private final long logTime;
 
     /** The highest offsets that have been found. One beyond the page shows that it is not the last. */
     private final NavigableMap<Long, Candidate> candidatesByOffset = new TreeMap<>();
@@ -53,6 +56,7 @@ public final class EventListing implements HistoryQuery {
     private final ByteReader reader = new ByteReader();
     private final ByteWriter answer = new ByteWriter();
     private long candidateBytes;
+    private long earliestAnsweredTime = Long.MAX_VALUE;
 
     /** The page has no event at or below this offset, which is that of a match that did not fit; or -1. */
     private long excludedOffset = -1;
@@ -64,9 +68,10 @@ public final class EventListing implements HistoryQuery {
         freezeCount = records.getFreezeCount();
         ApplyProgress progress = components.progress();
         endOffset = Math.min(request.getEndOffset(), progress.getOffset() + 1);
+        horizon = progress.getHorizon();
+        logTime = progress.getLogTime();
         // Only log time expires an event for good.
-        cutoffTime =
-                Math.max(request.fromTime() - 1, progress.getHorizon().getExpiredTime(stream, progress.getLogTime()));
+        cutoffTime = Math.max(request.fromTime() - 1, horizon.getExpiredTime(stream, logTime));
         recent = new RecentHistory(records);
     }
 
@@ -104,6 +109,11 @@ public final class EventListing implements HistoryQuery {
     @Override
     public @Nullable ByteWriter findAnswer() {
         return records.getFreezeCount() == freezeCount ? answer : null;
+    }
+
+    @Override
+    public boolean hasExpiredEvent(long asOf) {
+        return earliestAnsweredTime <= horizon.getExpiredTime(stream, logTime, asOf);
     }
 
     @Override
@@ -169,6 +179,7 @@ public final class EventListing implements HistoryQuery {
     }
 
     private void writeEvent(byte[] key, EventRecord event, FieldValues values) {
+        earliestAnsweredTime = Math.min(earliestAnsweredTime, event.time());
         RecordKeys.readStreamId(reader.wrap(key));
         int idOffset = reader.getOffset();
         answer.writeBoolean(true).writeBytes(key, idOffset, PackedText.findEnd(key, idOffset) - idOffset);

@@ -16,6 +16,11 @@ public interface HistoryQuery extends StoredHistory.Query, AutoCloseable {
     @Nullable
     ByteWriter findAnswer();
 
+    /** Returns whether the answer has an event that is retained at its log time, but has expired at {@code asOf}. */
+    default boolean hasExpiredEvent(long asOf) {
+        return false;
+    }
+
     @Override
     void close();
 }

@@ -43,6 +43,7 @@ public final class ReplicaStorage implements PartitionStorage {
         RESTORE("load a copied checkpoint"),
         SAVE("save the entries that a later timeline replaces"),
         LOOKUP("read stored records"),
+        SCAN("scan stored records"),
         FLAGS("store the result of a comparison of replicas"),
         MAINTENANCE("merge stored records"),
         CLEANUP("complete the removal of erased keys");
@@ -201,15 +202,25 @@ public final class ReplicaStorage implements PartitionStorage {
 
     @Override
     public void queryHistory(StoredHistory.Query query, Consumer<Boolean> callback) {
-        startScan(threads.historyPool, () -> stored.store().queryHistory(query), callback);
+        startScan(threads.historyPool, () -> runQuery(query), callback);
+    }
+
+    /** A query changes no state, and its retry would meet the same defect on the next replica, so none halts the node. */
+    private void runQuery(StoredHistory.Query query) throws IOException {
+        try {
+            stored.store().queryHistory(query);
+        } catch (RuntimeException defect) {
+            throw new IOException(defect);
+        }
     }
 
     private void startScan(Executor pool, FileAction scan, Consumer<Boolean> callback) {
         pool.execute(() -> {
-            boolean isComplete = tryRun(Work.LOOKUP, scan);
-            if (!isComplete && hasDamage()) {
-                // A damaged owner hands over its backfill. Clearing the damage verifies all that the scan has read.
-                scheduleRetry(Work.LOOKUP, () -> failuresByWork.remove(Work.LOOKUP));
+            boolean isComplete = tryRun(Work.SCAN, scan);
+            if (!isComplete) {
+                // Only its caller can repeat a scan, so the failure expires. Clearing damage verifies all that it has
+                // read.
+                scheduleRetry(Work.SCAN, () -> failuresByWork.remove(Work.SCAN));
             }
             shardExecutor.execute(() -> callback.accept(isComplete));
         });

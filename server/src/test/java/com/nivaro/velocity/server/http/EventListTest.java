@@ -56,6 +56,10 @@ class EventListTest {
                 decisions:
                   authorize: {target: append, require: [{condition: "event.amount < 100", reason: over_limit}]}
                   refund: {target: event, if_missing: reject_event, update: {refunded: "event.refunded + 1"}}
+              expiring:
+                fields: {card: string}
+                primary_key: card
+                retention: 20s
             """;
 
     private static final String ADMIN_SECRET = Credential.generate().getSecret();
@@ -171,6 +175,29 @@ class EventListTest {
         assertThat(describeEvents(
                         client.listEvents(STREAM, ListRequest.forKey("loaded")).events()))
                 .containsExactly("e1=6");
+    }
+
+    /** The partition is idle, so its log time is seconds behind the clock. */
+    @Test
+    void listsExactlyTheEventsThatAreRetainedAtTheTimeOfTheAnswer() {
+        long retentionMillis = 20_000;
+        long startTime = System.currentTimeMillis();
+        List<Long> times = new ArrayList<>();
+        for (long time = startTime - 10_000; time < startTime - 6000; time += 400) {
+            client.append(
+                    "expiring", Event.withId("e" + time).with("card", "idle").withTime(time));
+            times.addFirst(time);
+        }
+
+        InProcessCluster.waitUntil("all events have expired", () -> {
+            EventPage page = client.listEvents("expiring", ListRequest.forKey("idle"));
+            assertThat(page.events())
+                    .extracting(ListedEvent::time)
+                    .isEqualTo(times.stream()
+                            .filter(time -> time > page.asOf() - retentionMillis)
+                            .toList());
+            return page.events().isEmpty();
+        });
     }
 
     @Test

@@ -83,6 +83,32 @@ final class LookupFailureTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void failsOnlyTheQueryAndExpiresWithoutAnotherRequest(boolean isDefect) throws IOException {
+        storeEvents();
+        try (var storage = new CheckpointStorage(directory, CheckpointOptions.createUnpaced(1));
+                var threads = new StorageThreads(1, 1);
+                var backups = new BackupServer(() -> {
+                    throw new AssertionError("no backup is expected");
+                })) {
+            ReplicaStorage replica = createReplica(storage.openPartition(0), threads, backups);
+            var isComplete = new CompletableFuture<Boolean>();
+
+            replica.queryHistory(
+                    _ -> {
+                        if (isDefect) {
+                            throw new IllegalStateException("a defect of the query");
+                        }
+                        throw new IOException("Too many open files");
+                    },
+                    isComplete::complete);
+
+            assertThat(isComplete.join()).isFalse();
+            waitUntil("the replica reports no failure", () -> replica.findFailure() == null);
+        }
+    }
+
     /** Fills several blocks of a segment, and returns the key of the first record. */
     private List<byte[]> storeEvents() throws IOException {
         try (var storage = new CheckpointStorage(directory, CheckpointOptions.createUnpaced(1));

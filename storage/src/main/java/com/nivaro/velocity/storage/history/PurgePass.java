@@ -133,7 +133,8 @@ final class PurgePass {
                     && state.findDictionary(source.id()) == null) {
                 return new Step(null, _ -> {});
             }
-            throw failure;
+            // No state has changed, and a purge resumes at every start, so a defect must not halt the node.
+            throw failure instanceof IOException cause ? cause : new IOException(failure);
         }
     }
 

@@ -221,11 +221,12 @@ final class KeyEventScan {
                 && (entry.ordinal() != Dictionary.NO_ORDINAL || group.hasPrimaryKey(row, range.primaryKey()));
     }
 
+    /** Reading the row's texts fails if their file has been replaced, and the repeated scan must then visit the row. */
     private void visitRow(long address, GroupDecoder group, int row) throws IOException {
         long offset = group.getOffset(row);
         if (offset < visitedOffset) {
-            visitedOffset = offset;
             isStopped = !group.isRedacted(row) && !records.visitRow(address, group, row, false, visitor);
+            visitedOffset = offset;
         }
     }
 

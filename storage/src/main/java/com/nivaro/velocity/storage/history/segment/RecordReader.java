@@ -71,9 +71,11 @@ final class RecordReader {
                 if (endOffset <= fromOffset) {
                     return true;
                 }
-                if (columnVisitor != null && group.tryReadColumns(columns)) {
+                // A repeated scan has visited the rows before fromOffset.
+                if (columnVisitor != null && group.getOffset(0) >= fromOffset && group.tryReadColumns(columns)) {
+                    boolean continues = columnVisitor.visitColumns(columns);
                     progressListener.accept(endOffset);
-                    return columnVisitor.visitColumns(columns);
+                    return continues;
                 }
                 group.prefetchTexts();
                 for (int row = 0; row < group.getRowCount(); row++) {
