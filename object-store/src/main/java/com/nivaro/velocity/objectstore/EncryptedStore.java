@@ -61,7 +61,7 @@ public final class EncryptedStore implements ObjectStore {
 
     @Override
     public InputStream openObject(String name) throws IOException {
-        InputStream ciphertext = store.openObject(name);
+        InputStream ciphertext = new CiphertextStream(store.openObject(name), name);
         try {
             return new PlaintextStream(key.getCipher().newDecryptingStream(ciphertext, name.getBytes(UTF_8)), name);
         } catch (GeneralSecurityException failure) {
@@ -169,14 +169,13 @@ public final class EncryptedStore implements ObjectStore {
         }
     }
 
-    /** Tink's messages name no object, and describe its internal state. */
-    private final class PlaintextStream extends FilterInputStream {
-        private final String name;
-
-        PlaintextStream(InputStream decrypted, String name) {
-            super(decrypted);
-            this.name = name;
+    /** Translates the failures of the stream that it reads. */
+    private abstract static class TranslatingStream extends FilterInputStream {
+        TranslatingStream(InputStream source) {
+            super(source);
         }
+
+        abstract IOException translateFailure(IOException failure);
 
         @Override
         public int read() throws IOException {
@@ -191,13 +190,42 @@ public final class EncryptedStore implements ObjectStore {
             } catch (ObjectStoreException failure) {
                 throw failure;
             } catch (IOException failure) {
-                throw new DamagedStoreException(
-                        "%s cannot be decrypted: it is %s"
-                                .formatted(
-                                        formatLocation(name),
-                                        hasMarker ? "damaged" : "not encrypted, or has another key"),
-                        failure);
+                throw translateFailure(failure);
             }
+        }
+    }
+
+    /** Distinguishes the errors of the store, which say nothing about the bytes, from those of the cipher. */
+    private final class CiphertextStream extends TranslatingStream {
+        private final String name;
+
+        CiphertextStream(InputStream stored, String name) {
+            super(stored);
+            this.name = name;
+        }
+
+        @Override
+        IOException translateFailure(IOException failure) {
+            return new ObjectStoreException(
+                    "cannot read %s: %s".formatted(formatLocation(name), failure.getMessage()), failure);
+        }
+    }
+
+    /** Tink's messages name no object, and describe its internal state. Only the marker proves that the key is right. */
+    private final class PlaintextStream extends TranslatingStream {
+        private final String name;
+
+        PlaintextStream(InputStream decrypted, String name) {
+            super(decrypted);
+            this.name = name;
+        }
+
+        @Override
+        IOException translateFailure(IOException failure) {
+            String prefix = formatLocation(name) + " cannot be decrypted: it is ";
+            return hasMarker
+                    ? new DamagedStoreException(prefix + "damaged", failure)
+                    : new ObjectStoreException(prefix + "not encrypted, or has another key", failure);
         }
     }
 }

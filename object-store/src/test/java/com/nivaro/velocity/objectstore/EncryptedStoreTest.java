@@ -58,6 +58,20 @@ final class EncryptedStoreTest {
     }
 
     @Test
+    void reportsNoDamageAfterAReadErrorOrForAnObjectWithoutEncryption() throws IOException {
+        Files.writeString(directory.resolve("plain"), "x".repeat(100));
+        assertThatThrownBy(() -> openStore(1).readObject("plain"))
+                .isNotInstanceOf(DamagedStoreException.class)
+                .hasMessageContaining("not encrypted");
+
+        openStore(1).writeObject("a", _ -> {});
+        Files.createDirectory(directory.resolve("unreadable"));
+        assertThatThrownBy(() -> openStore(1).readObject("unreadable"))
+                .isNotInstanceOf(DamagedStoreException.class)
+                .hasMessageContaining("cannot read");
+    }
+
+    @Test
     void refusesAnotherKeyAndNoKey() throws IOException {
         ObjectStore openedEarlier = openStore(2);
         openStore(1).writeObject("a", _ -> {});

@@ -181,6 +181,9 @@ public final class BackupCommand implements Callable<Integer> {
                 .put("bytes", verification.byteCount());
         verification.ids().forEach(result.putArray("ids")::add);
         verification.problems().forEach(result.putArray("problems")::add);
+        if (!verification.warnings().isEmpty()) {
+            verification.warnings().forEach(result.putArray("warnings")::add);
+        }
         options.printResult(result);
         return isIntact ? ExitCode.OK : ExitCode.SOFTWARE;
     }

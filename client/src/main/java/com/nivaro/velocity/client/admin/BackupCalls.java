@@ -88,11 +88,13 @@ public final class BackupCalls {
 
     /**
      * Returns the lowest {@code asOf} of a current read of each partition, but at most the cluster time of the node that
-     * answered, because {@code asOf} is log time while that is ahead. An outcome can be looked up in any partition.
+     * answered, because {@code asOf} is log time while that is ahead. An outcome can be looked up in any partition,
+     * and no stored one can match the lookup, and so refuse it, because no stream has its id.
      */
     public static CompletableFuture<Instant> readClusterTime(Call call) {
         ByteWriter query = new ByteWriter();
         FieldCodec.writeKey(query, "the idempotency key", "any");
+        query.writeVarLong(Integer.MAX_VALUE);
         List<CompletableFuture<ReadTime>> reads = IntStream.range(
                         0, call.cluster().getLayout().getPartitionCount())
                 .mapToObj(partition -> call.submitRead(

@@ -152,6 +152,7 @@ public final class ArchiveFollower {
                         : log.listObjects().tailMap(base.firstSequence()).values().stream()
                                 .mapToLong(Long::longValue)
                                 .sum());
+        bases.startChecks();
         return claim;
     }
 
@@ -255,6 +256,12 @@ public final class ArchiveFollower {
 
     /** The object has the newest pending cut whose entries have been read, or else only {@code currentBase}. */
     private ArchiveHeader writeObject(ArchiveHeader newest, @Nullable Base currentBase) throws InterruptedException {
+        if (bases.takeLoss()) {
+            previousCycle = null;
+            pendingCuts.clear();
+            isFailing = true;
+            return writeObject(newest, bases.findBase());
+        }
         Entries last = (Entries) newest.body();
         List<LogPosition> ends = reader.listEnds();
         PendingCut reached = null;

@@ -7,26 +7,35 @@ import com.nivaro.velocity.server.backup.BackupRun;
 import com.nivaro.velocity.server.backup.BackupSettings;
 import com.nivaro.velocity.storage.archive.ArchiveHeader;
 import com.nivaro.velocity.storage.archive.ArchiveHeader.Base;
-import com.nivaro.velocity.storage.archive.ArchiveLog;
 import com.nivaro.velocity.storage.archive.ArchivePruning;
 import com.nivaro.velocity.storage.backup.BackupCatalog;
 import com.nivaro.velocity.storage.backup.BackupTarget;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Takes the backups that an archive's log continues, and prunes the archive after each, on a thread of its own. Thread-safe. */
+/**
+ * Takes the backups that an archive's log continues, and prunes the archive after each, on a thread of its own. Another
+ * thread checks that the target still has the current one. Thread-safe.
+ */
 final class BaseBackups implements AutoCloseable {
     /** Bounds the number of objects that a restore reads, and the delay of pruning. */
     private static final Duration MAX_INTERVAL = Duration.ofMinutes(15);
 
     private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
 
+    private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+
     private final VelocityClient client;
     private final BackupTarget target;
     private final ArchiveFollower.Options options;
     private @Nullable Thread thread;
+    private @Nullable Thread checkThread;
     private @Nullable Base base;
+    private boolean isBaseLost;
 
     /** Counts the gaps, because a backup that has started before one is no base. */
     private int gapCount;
@@ -53,6 +62,32 @@ final class BaseBackups implements AutoCloseable {
         gapCount++;
     }
 
+    /** Checks all files of the base before it returns, and then some in each {@link #CHECK_INTERVAL}. */
+    void startChecks() {
+        var check = new BaseCheck(target);
+        checkBase(check, true);
+        Thread started = Thread.ofPlatform().name("archive-base-check").start(() -> {
+            try {
+                while (true) {
+                    Thread.sleep(CHECK_INTERVAL);
+                    checkBase(check, false);
+                }
+            } catch (InterruptedException _) {
+                // The follower is ending.
+            }
+        });
+        synchronized (this) {
+            checkThread = started;
+        }
+    }
+
+    /** Returns true once for each base that has lost a file. No further cut may use it. */
+    synchronized boolean takeLoss() {
+        boolean wasLost = isBaseLost;
+        isBaseLost = false;
+        return wasLost;
+    }
+
     /** Counts the object that has just been written, and starts a backup if one is due. */
     synchronized void recordObject(ArchiveHeader header, long byteCount, long schemaRevision) {
         logBytes += byteCount;
@@ -64,36 +99,45 @@ final class BaseBackups implements AutoCloseable {
         if (isDue && (thread == null || !thread.isAlive()) && MonotonicClock.nanoTime() >= nextAttemptNanos) {
             int startGapCount = gapCount;
             long startLogBytes = logBytes;
-            boolean hasBase = base != null;
             thread = Thread.ofPlatform()
                     .name("archive-base")
-                    .start(() -> takeBase(header, hasBase, startGapCount, startLogBytes));
+                    .start(() -> takeBase(header, startGapCount, startLogBytes));
         }
     }
 
     @Override
     public void close() {
-        Thread running;
+        List<Thread> threads;
         synchronized (this) {
-            running = thread;
+            threads = Stream.of(thread, checkThread).filter(Objects::nonNull).toList();
         }
-        if (running != null) {
-            running.interrupt();
-            try {
+        threads.forEach(Thread::interrupt);
+        try {
+            for (Thread running : threads) {
                 running.join();
-            } catch (InterruptedException _) {
-                Thread.currentThread().interrupt();
             }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
         }
     }
 
-    /** The backup's own entries reach past those of {@code last}, so the next object continues them. */
-    private void takeBase(ArchiveHeader last, boolean hasBase, int startGapCount, long startLogBytes) {
-        try (var _ = target.lockTarget()) {
-            if (!hasBase) {
-                // No cut will use the entries since the last one.
-                new ArchiveLog(target.getStore()).deleteObjects(last.latestCut().sequence() + 1, last.sequence());
+    private void checkBase(BaseCheck check, boolean checksAll) {
+        Base checked = findBase();
+        String problem = checked == null ? null : check.findProblem(checked, checksAll);
+        synchronized (this) {
+            // A base is pruned only after it has been replaced.
+            if (problem == null || !Objects.equals(checked, base)) {
+                return;
             }
+            base = null;
+            isBaseLost = true;
+        }
+        options.reportProgress(problem + "; no later cut can be restored until a new base is complete");
+    }
+
+    /** The backup's own entries reach past those of {@code last}, so the next object continues them. */
+    private void takeBase(ArchiveHeader last, int startGapCount, long startLogBytes) {
+        try (var _ = target.lockTarget()) {
             BackupRun.Result result = new BackupRun(client, target, options.backup()).takeBase();
             BackupCatalog catalog = target.readCatalog(result.backup().id());
             long revision = Schema.parseHistory(

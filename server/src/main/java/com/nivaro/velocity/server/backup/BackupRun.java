@@ -98,11 +98,16 @@ public final class BackupRun {
         new ArchiveLog(target.getStore()).requireEmpty();
         try (var _ = target.lockTarget()) {
             requireSameCluster();
-            return takeBase();
+            Result result = takeBase();
+            reportBackup(result.backup().cutTime());
+            return result;
         }
     }
 
-    /** Like {@link #takeBackup}, for an archive, whose follower holds the lock and has checked the cluster. */
+    /**
+     * Like {@link #takeBackup}, for an archive, whose follower holds the lock and has checked the cluster. A base is no
+     * scheduled backup, so the cluster does not record it.
+     */
     public Result takeBase() throws IOException, InterruptedException {
         int failureCount = 0;
         int conflictCount = 0;
@@ -224,7 +229,6 @@ public final class BackupRun {
                 settings.encode(),
                 results.stream().map(BackupReceiver.Result::files).toList());
         target.commitBackup(catalog);
-        reportBackup(cutTime);
         return catalog;
     }
 

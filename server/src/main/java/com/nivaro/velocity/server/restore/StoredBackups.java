@@ -7,29 +7,27 @@ import com.nivaro.velocity.storage.backup.BackupTarget;
 import com.nivaro.velocity.storage.backup.BackupVerifier;
 import com.nivaro.velocity.storage.backup.DirectoryStore;
 import com.nivaro.velocity.storage.backup.ObjectStore;
-import com.nivaro.velocity.storage.backup.ParallelTasks;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableSet;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists, verifies and prunes the backups in a directory or a bucket. It needs no cluster. */
 public final class StoredBackups {
-    private static final int VERIFICATION_THREAD_COUNT = 8;
-
     private final BackupTarget target;
 
-    /** {@code problems} has one message for each damaged or missing file. */
-    public record Verification(List<String> ids, long fileCount, long byteCount, List<String> problems) {}
+    /**
+     * The result of a verification.
+     *
+     * @param problems has one message for each damaged or missing file
+     * @param warnings names the earlier cuts of an archive whose base has been deleted
+     */
+    public record Verification(
+            List<String> ids, long fileCount, long byteCount, List<String> problems, List<String> warnings) {}
 
     /** {@code problems} explains why backups that were kept cannot be restored. */
     public record Pruning(List<String> deletedIds, long freedBytes, List<String> problems) {}
@@ -61,20 +59,22 @@ public final class StoredBackups {
         return backups;
     }
 
-    /** Verifies the backup {@code id}, or all and an archive's log if it is null. */
+    /**
+     * Verifies the backup {@code id}, or all and an archive's log if it is null. Throws if it can prove neither that they
+     * can be restored nor that a file is damaged.
+     */
     public Verification verifyBackups(@Nullable String id) throws IOException {
+        if (id == null) {
+            return new TargetVerification(target).verifyTarget();
+        }
         List<String> ids = target.selectIds(id);
         BackupTarget.Verification result = target.verifyBackups(ids);
-        List<String> problems = new ArrayList<>(result.problems());
-        if (id == null) {
-            problems.addAll(verifyLog());
-        }
-        return new Verification(ids, result.fileCount(), result.byteCount(), problems);
+        return new Verification(ids, result.fileCount(), result.byteCount(), result.problems(), List.of());
     }
 
     /**
      * Deletes the files of interrupted backups, and each backup that has {@code keptCount} newer ones which pass
-     * verification.
+     * verification. Deletes nothing after an error that is no damage.
      */
     public Pruning pruneBackups(int keptCount) throws IOException {
         if (keptCount < 1) {
@@ -90,7 +90,8 @@ public final class StoredBackups {
             int firstKeptIndex = ids.size() > keptCount ? ids.size() : 0;
             for (int intactCount = 0; firstKeptIndex > 0 && intactCount < keptCount; ) {
                 String id = ids.get(--firstKeptIndex);
-                List<String> found = verifier.findProblems(id);
+                List<String> found =
+                        Objects.requireNonNullElse(verifier.findProblems(id), List.of("its catalog is missing"));
                 if (found.isEmpty() && target.hasRetiredFiles(id)) {
                     problems.add("backup id=%s has files that an earlier prune may still delete, and does not count"
                             .formatted(id));
@@ -113,30 +114,5 @@ public final class StoredBackups {
 
     public NodeRestore openSelection(RestoreSelection selection) throws IOException {
         return new NodeRestore(target, selection.selectPoint(target));
-    }
-
-    /** Reads every object of an archive's log that a cut can need, and returns a message for each damaged or missing one. */
-    private List<String> verifyLog() throws IOException {
-        var log = new ArchiveLog(target.getStore());
-        Set<String> baseIds = Set.copyOf(target.listIds());
-        NavigableSet<Long> sequences = log.listObjects().navigableKeySet();
-        Set<String> problems = new ConcurrentSkipListSet<>();
-        Map<Long, Long> lastSequenceByFirst = new ConcurrentHashMap<>();
-        ParallelTasks.runForEach(sequences, VERIFICATION_THREAD_COUNT, sequence -> {
-            try {
-                if (log.readContent(sequence).header().body() instanceof ArchiveHeader.Entries entries
-                        && entries.cut() != null
-                        && entries.base() != null
-                        && baseIds.contains(entries.base().id())) {
-                    lastSequenceByFirst.merge(entries.base().firstSequence(), sequence, Math::max);
-                }
-            } catch (DamagedStoreException damage) {
-                problems.add(String.valueOf(damage.getMessage()));
-            }
-        });
-        lastSequenceByFirst.forEach((first, last) -> LongStream.range(first, last)
-                .filter(sequence -> !sequences.contains(sequence))
-                .forEach(sequence -> problems.add(log.formatLocation(sequence) + " is missing")));
-        return List.copyOf(problems);
     }
 }

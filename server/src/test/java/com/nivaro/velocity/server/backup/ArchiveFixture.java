@@ -54,6 +54,14 @@ final class ArchiveFixture implements AutoCloseable {
         }
     }
 
+    /** Backs the cluster up to {@link #target}, which then is no archive. Returns the id. */
+    String takeBackup() throws IOException, InterruptedException {
+        return new BackupRun(client, target, new BackupRun.Options(null, 1L << 40, _ -> {}))
+                .takeBackup()
+                .backup()
+                .id();
+    }
+
     NodeRestore openArchive(@Nullable Instant until, RestoreSelection.Fencing fencing) throws IOException {
         return new StoredBackups(target).openSelection(new RestoreSelection(null, until, fencing));
     }

@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -145,15 +146,19 @@ public final class BackupTarget {
                         .toByteArray());
     }
 
-    /** Reads every file of the backups {@code ids} once, and opens each of their checkpoints. */
-    public Verification verifyBackups(List<String> ids) {
+    /** Reads every file of the backups {@code ids} once, and opens each of their checkpoints. Throws unless the target has them all. */
+    public Verification verifyBackups(List<String> ids) throws IOException {
         var verifier = new BackupVerifier(this);
-        List<String> problems = ids.stream()
-                .flatMap(id -> verifier.findProblems(id).stream())
-                .distinct()
-                .toList();
+        Set<String> problems = new LinkedHashSet<>();
+        for (String id : ids) {
+            List<String> found = verifier.findProblems(id);
+            if (found == null) {
+                throw new IOException("%s no longer holds a backup with id=%s".formatted(this, id));
+            }
+            problems.addAll(found);
+        }
         LongSummaryStatistics sizes = verifier.summarizeFileSizes();
-        return new Verification(sizes.getCount(), sizes.getSum(), problems);
+        return new Verification(sizes.getCount(), sizes.getSum(), List.copyOf(problems));
     }
 
     /** Deletes the backups {@code ids} and every file that no other backup needs. Returns the freed bytes. */

@@ -1,7 +1,6 @@
 package com.nivaro.velocity.storage.backup;
 
 import com.nivaro.velocity.storage.checkpoint.V010Migration;
-import com.nivaro.velocity.storage.file.Directories;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
@@ -10,14 +9,16 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** A temporary directory of symbolic links, which gives stored files the names that they had in their checkpoint. */
-record CheckpointLinks(Path directory) implements AutoCloseable {
+record CheckpointLinks(StagingDirectory staging, Path directory) implements AutoCloseable {
     /**
      * The links are not next to the files, because the directory of the backups may be read-only. Of files that are not
      * local, only those that describe the checkpoint are copied; each other one is a sparse file of its size.
      */
     static CheckpointLinks createLinks(BackupTarget target, int partition, List<BackupFile> files) throws IOException {
-        var links = new CheckpointLinks(Files.createTempDirectory("velocity-checkpoint-"));
+        var staging = new StagingDirectory();
+        var links = new CheckpointLinks(staging, staging.getPath().resolve("checkpoint"));
         try {
+            Files.createDirectory(links.directory);
             Files.createDirectory(links.directory.resolve(V010Migration.DATABASE_NAME));
             for (BackupFile file : files) {
                 Path path =
@@ -37,7 +38,7 @@ record CheckpointLinks(Path directory) implements AutoCloseable {
                 }
             }
             return links;
-        } catch (IOException failure) {
+        } catch (IOException | RuntimeException failure) {
             links.close();
             throw failure;
         }
@@ -49,6 +50,6 @@ record CheckpointLinks(Path directory) implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        Directories.deleteRecursively(directory);
+        staging.close();
     }
 }

@@ -1,0 +1,151 @@
+package com.nivaro.velocity.server.backup;
+
+import static com.nivaro.velocity.server.InProcessCluster.waitUntil;
+import static com.nivaro.velocity.server.backup.PaymentTraffic.STREAM;
+import static com.nivaro.velocity.server.backup.PaymentTraffic.createCharge;
+import static com.nivaro.velocity.server.backup.PaymentTraffic.createRefund;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.server.InProcessCluster;
+import com.nivaro.velocity.server.restore.RestoreSelection.Fencing;
+import com.nivaro.velocity.server.restore.StoredBackups;
+import com.nivaro.velocity.storage.backup.BackupTarget;
+import com.nivaro.velocity.storage.backup.ObjectStoreException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The verdicts of {@code backup verify}, and a follower whose base has lost a file. */
+@Tag("extended")
+final class VerificationTest {
+    private static final Duration MAX_LAG = Duration.ofMinutes(5);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void reportsTheMissingBaseOfTheLatestCutWhichTheNextFollowerReplacesBeforeARefund() throws Exception {
+        try (var fixture = new ArchiveFixture(directory)) {
+            fixture.client.append(STREAM, createCharge(1));
+            try (var follower = new RunningFollower(fixture.cluster, fixture.target, MAX_LAG)) {
+                follower.waitForCut();
+                fixture.archiveAllDecisions();
+                waitUntil("the new schema has a base", () -> countBases(follower) == 2);
+                follower.waitForCut();
+                follower.waitForCut();
+            }
+            String baseId = new BackupTarget(fixture.target).listIds().getLast();
+            Path catalog = fixture.target.resolve(baseId + ".backup");
+            Files.delete(catalog);
+            var backups = new StoredBackups(fixture.target);
+            assertThat(backups.verifyBackups(null).problems()).containsExactly(catalog + " is missing");
+
+            try (var _ = new RunningFollower(fixture.cluster, fixture.target, MAX_LAG)) {
+                assertThat(fixture.client.decide(STREAM, createRefund(1, 1)).approved())
+                        .isTrue();
+            }
+            StoredBackups.Verification verification = backups.verifyBackups(null);
+            assertThat(verification.problems()).isEmpty();
+            assertThat(verification.warnings()).singleElement().asString().contains(baseId);
+            assertRefundIsRestored(fixture);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replacesABaseThatLosesAFileWhileTheFollowerRuns(boolean losesCatalog) throws Exception {
+        try (var fixture = new ArchiveFixture(directory)) {
+            fixture.archiveAllDecisions();
+            fixture.client.append(STREAM, createCharge(1));
+            try (var follower = new RunningFollower(fixture.cluster, fixture.target, MAX_LAG)) {
+                follower.waitForCut();
+                var target = new BackupTarget(fixture.target);
+                String id = target.listIds().getLast();
+                String storedName = target.readCatalog(id)
+                        .filesByPartition()
+                        .getFirst()
+                        .getFirst()
+                        .getStoredName();
+                Path file = fixture.target.resolve(losesCatalog ? id + ".backup" : "files/partition-0/" + storedName);
+                Files.delete(file);
+                waitUntil(
+                        "the follower reports the file",
+                        () -> follower.messages.stream().anyMatch(message -> message.startsWith(file + " is missing")));
+                assertThat(fixture.client.decide(STREAM, createRefund(1, 1)).approved())
+                        .isTrue();
+            }
+            assertRefundIsRestored(fixture);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"files/", "log/"})
+    void omitsWhatTheFollowerPrunesMeanwhile(String pausedPrefix) throws Exception {
+        try (var fixture = new ArchiveFixture(directory);
+                var follower = new RunningFollower(fixture.cluster, fixture.target, Duration.ZERO, MAX_LAG, 1)) {
+            follower.waitForCut();
+            var isFirstRead = new AtomicBoolean(true);
+            var hasPruned = new CompletableFuture<Boolean>();
+            var backups = new StoredBackups(ObservedStore.createStore(fixture.target, name -> {
+                if (name.startsWith(pausedPrefix)) {
+                    if (isFirstRead.getAndSet(false)) {
+                        try (follower) {
+                            long baseCount = countBases(follower);
+                            waitUntil("the follower has pruned", () -> countBases(follower) >= baseCount + 5);
+                        } finally {
+                            hasPruned.complete(true);
+                        }
+                    }
+                    hasPruned.join();
+                }
+            }));
+
+            StoredBackups.Verification verification = backups.verifyBackups(null);
+            assertThat(verification.problems()).isEmpty();
+            assertThat(verification.ids()).isEqualTo(new BackupTarget(fixture.target).listIds());
+        }
+    }
+
+    @Test
+    void givesNoVerdictAndPrunesNothingAfterAnErrorThatIsNoDamage() throws Exception {
+        try (var fixture = new ArchiveFixture(directory)) {
+            List<String> ids = List.of(fixture.takeBackup(), fixture.takeBackup(), fixture.takeBackup());
+            for (String failingName : List.of("/manifest.", ids.getLast())) {
+                var backups = new StoredBackups(ObservedStore.createStore(fixture.target, name -> {
+                    if (name.contains(failingName)) {
+                        throw new ObjectStoreException("status=503 code=SlowDown", null);
+                    }
+                }));
+                assertThatThrownBy(() -> backups.verifyBackups(null)).hasMessageContaining("SlowDown");
+                assertThatThrownBy(() -> backups.verifyBackups(ids.getLast())).hasMessageContaining("SlowDown");
+                assertThatThrownBy(() -> backups.pruneBackups(1)).hasMessageContaining("SlowDown");
+                assertThat(new BackupTarget(fixture.target).listIds()).isEqualTo(ids);
+            }
+        }
+    }
+
+    private static long countBases(RunningFollower follower) {
+        return follower.messages.stream()
+                .filter(message -> message.startsWith("base id="))
+                .count();
+    }
+
+    private static void assertRefundIsRestored(ArchiveFixture fixture) throws IOException {
+        try (InProcessCluster restored = fixture.restoreCluster(null, Fencing.NONE);
+                VelocityClient client = restored.connectClient()) {
+            client.acceptRestore();
+            assertThat(client.decide(STREAM, createRefund(1, 1)).replayed()).isTrue();
+        }
+    }
+}
