@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * effect in one command. Its protected methods are the steps in which release 0.1.0 differs.
  */
 public class DecisionApplier {
-    private static final String LATE_EVENT_MESSAGE =
+    public static final String LATE_EVENT_MESSAGE =
             "time is before the current window of an aggregate that the decision"
                     + " reads, or further behind the cluster time than its sliding window allows, so the event cannot be checked against its own period";
 

@@ -6,19 +6,28 @@ import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.aggregate.WindowOperation;
 import com.nivaro.velocity.processor.state.ApplyProgress;
 import com.nivaro.velocity.processor.state.PartitionComponents;
+import com.nivaro.velocity.processor.state.RecentRecords;
 import com.nivaro.velocity.processor.window.WindowStore;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 
-/** Reads and changes the windows of a partition with an {@link OfflineOutput}, without requests or a log. It validates nothing. */
+/** Reads and changes the windows and the key state of a partition with an {@link OfflineOutput}, without requests or a log. It validates nothing. */
 public final class OfflineWindows {
     private final PartitionWindows windows;
     private final ApplyProgress progress;
+    private final RecentRecords records;
     private final WindowOperation operation = new WindowOperation();
 
     public OfflineWindows(PartitionComponents components) {
         windows = components.windows();
         progress = components.progress();
+        records = components.records();
+    }
+
+    /** Replaces the record of a key's state, between two entries. */
+    public void putKeyState(byte[] recordKey, byte[] value) {
+        records.putRecord(recordKey, value);
+        records.flushRecords();
     }
 
     /** Announces that a key is used soon, so that the cache misses of several overlap. */

@@ -82,13 +82,8 @@ record RequestHandlers(PartitionComponents components, StreamAppliers streams, H
         DecisionBody decision = DecisionBody.decode(body.readSizedBytes());
         byte[] outcome = streams.getDecisionApplier(decision.streamId()).applyDecision(decision, body);
         int streamId = decision.streamId();
-        if (components
-                .getSchema()
-                .getStreams()
-                .get(streamId)
-                .decisions()
-                .get(decision.decisionIndex())
-                .isArchived()) {
+        if (components.waitsForArchive(
+                components.getSchema().getStreams().get(streamId).decisions().get(decision.decisionIndex()))) {
             components
                     .archivedDecisions()
                     .addOutcome(

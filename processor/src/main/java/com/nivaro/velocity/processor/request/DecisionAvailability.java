@@ -73,7 +73,7 @@ public record DecisionAvailability(PartitionComponents components) {
     }
 
     private @Nullable String findArchiveProblem(StreamDefinition stream, int decisionIndex, long timeMillis) {
-        if (!stream.decisions().get(decisionIndex).isArchived()) {
+        if (!components.waitsForArchive(stream.decisions().get(decisionIndex))) {
             return components.archivedDecisions().changesFormerInput(stream, decisionIndex)
                     ? "changes what an archived decision has relied on, and so waits until the archive holds the new schema"
                     : null;

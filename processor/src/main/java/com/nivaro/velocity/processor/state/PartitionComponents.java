@@ -3,6 +3,7 @@ package com.nivaro.velocity.processor.state;
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.aggregate.WindowInputLog;
 import com.nivaro.velocity.processor.aggregate.WindowProbes;
+import com.nivaro.velocity.processor.definition.DecisionDefinition;
 import com.nivaro.velocity.processor.delta.Inbox;
 import com.nivaro.velocity.processor.delta.Outbox;
 import com.nivaro.velocity.processor.format.StateDigest;
@@ -60,6 +61,11 @@ public record PartitionComponents(
 
     public Schema getSchema() {
         return windows.getSchema();
+    }
+
+    /** Returns whether the outcomes of {@code decision} need the archive. An offline run has none, and can lose nothing. */
+    public boolean waitsForArchive(DecisionDefinition decision) {
+        return decision.isArchived() && windows().findOfflineOutput() == null;
     }
 
     /** Gives every component the shape of a later revision of the schema. */
