@@ -16,6 +16,8 @@ import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Decisions with {@code durability: archive} in one partition. */
 final class ArchiveDurabilityTest {
@@ -117,6 +119,25 @@ final class ArchiveDurabilityTest {
         assertThat(decide("pay", "k").getFirst().refusal()).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "pay: {target: key, durability: archive, require: [{condition: '!state.blocked', reason: blocked}]}",
+                "pay: {target: key, require: [{condition: '!state.blocked', reason: blocked}]}",
+                "pay: {target: key, durability: archive, require: [{condition: 'aggregates.total < 9', reason: high}]}",
+                "pay_again: {target: key}"
+            })
+    void holdsWhatAFormerlyProtectedDecisionComesToDependOnUntilTheArchiveHasThatSchema(String declaration) {
+        claimArchive(false);
+        applySchema(TEMPLATE.formatted("archive", "zones").replaceFirst("pay: .*", declaration));
+        replica.takeCheckpoint();
+        replica.restartReplica(2);
+        assertRefused("block", TIME, ErrorCode.ARCHIVE_UNAVAILABLE);
+
+        reportCut(replica.getState().getOffset());
+        assertThat(decide("block", "k").getFirst().refusal()).isNull();
+    }
+
     @Test
     void resumesOnlyDecisionsWhoseInputsWereArchivedThroughout() {
         claimArchive(false);
@@ -175,11 +196,11 @@ final class ArchiveDurabilityTest {
     }
 
     private void changeSchema(Object... durabilities) {
-        replica.applySchema(
-                replica.getState()
-                        .getSchema()
-                        .resolveSuccessor(new SchemaSource(TEMPLATE.formatted(durabilities), false)),
-                TIME);
+        applySchema(TEMPLATE.formatted(durabilities));
+    }
+
+    private void applySchema(String text) {
+        replica.applySchema(replica.getState().getSchema().resolveSuccessor(new SchemaSource(text, false)), TIME);
     }
 
     /** The list gets the answer whenever that is written. */

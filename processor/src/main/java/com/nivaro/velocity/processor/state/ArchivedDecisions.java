@@ -1,7 +1,10 @@
 package com.nivaro.velocity.processor.state;
 
+import com.nivaro.velocity.processor.definition.DecisionDefinition;
 import com.nivaro.velocity.processor.definition.DecisionInput;
+import com.nivaro.velocity.processor.definition.DecisionTarget;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
+import com.nivaro.velocity.processor.expression.Member;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.Collections;
@@ -11,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** What decisions with {@code durability: archive} wait for, and which of them a restore has left intact. See {@code docs/internals/archive.md}. */
 public final class ArchivedDecisions {
@@ -73,10 +77,29 @@ public final class ArchivedDecisions {
         schemaOffset = 0;
     }
 
-    /** Returns whether a decision that is not archived would change what a restore takes for protected. */
+    /**
+     * Returns whether a decision that is not archived would change what a restore takes for protected, or what a formerly
+     * protected decision has come to depend on. The restored schema would decide without it.
+     */
     public boolean changesFormerInput(StreamDefinition stream, int decisionIndex) {
-        return !formerInputs.isEmpty()
-                && !Collections.disjoint(formerInputs, DecisionInput.listChanged(stream, decisionIndex));
+        if (formerInputs.isEmpty()) {
+            return false;
+        }
+        Set<DecisionInput> changed = DecisionInput.listChanged(stream, decisionIndex);
+        boolean isGuard = stream.decisions().get(decisionIndex).target() == DecisionTarget.APPEND;
+        return !Collections.disjoint(formerInputs, changed)
+                || IntStream.range(0, stream.decisions().size())
+                        .filter(index -> formerInputs.contains(
+                                new DecisionInput(stream.id(), DecisionInput.Kind.OUTCOMES, index)))
+                        .anyMatch(index -> !Collections.disjoint(DecisionInput.listRead(stream, index), changed)
+                                || (!isGuard
+                                        && hasUnknownInputs(stream.decisions().get(index))));
+    }
+
+    /** Any decision may replace a dropped one, or update a field that an aggregate counts. */
+    private static boolean hasUnknownInputs(DecisionDefinition decision) {
+        return decision.isDropped()
+                || !decision.listMembers(Member.Variable.AGGREGATES).isEmpty();
     }
 
     /** {@code hasEarlierLoss} tells whether the restored state itself waited for an operator, whose lost interval then counts too. */
