@@ -105,8 +105,10 @@ public final class WriteAdmission {
 
     private @Nullable String findStateOverload(FrameType type) {
         String overload = findLogOverload();
-        boolean mayUseReserve = (type.isDecision() || type == FrameType.BIND || type == FrameType.REPORT_ARCHIVE)
-                && context.host().hasReserveForDecisions();
+        // A report takes a few bytes per second, and releases the log that the replicas keep for the archive.
+        boolean mayUseReserve = type == FrameType.REPORT_ARCHIVE
+                || ((type.isDecision() || type == FrameType.BIND)
+                        && context.host().hasReserveForDecisions());
         return overload != null || mayUseReserve ? overload : context.host().getResourceShortage();
     }
 
