@@ -5,6 +5,7 @@ import com.nivaro.velocity.engine.host.KeyQueryResult;
 import com.nivaro.velocity.engine.request.Request;
 import com.nivaro.velocity.processor.feature.FeatureSet;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +46,12 @@ final class FeatureCall implements ClientSession {
     /** The body of the append's own answer while that waits, and otherwise null. */
     byte @Nullable [] heldAnswer;
 
+    /** What it counts against the shard's bound of held values. */
+    long chargedBytes;
+
     private final FeatureCalls calls;
     private final @Nullable KeyState[] statesBySlot;
+    private long stateBytes;
 
     FeatureCall(
             FeatureCalls calls,
@@ -75,6 +80,16 @@ final class FeatureCall implements ClientSession {
 
     void addState(int slot, byte[] content, long maxSourceOffset) {
         statesBySlot[slot] = new KeyState(content, maxSourceOffset, statesBySlot[slot]);
+        stateBytes += content.length;
+    }
+
+    long getStateBytes() {
+        return stateBytes;
+    }
+
+    void clearStates() {
+        Arrays.fill(statesBySlot, null);
+        stateBytes = 0;
     }
 
     /** Returns the last state of a key that is from before the event at {@code eventOffset}, or null. */

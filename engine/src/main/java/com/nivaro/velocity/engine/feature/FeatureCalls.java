@@ -21,6 +21,12 @@ import org.agrona.collections.Long2ObjectHashMap;
 
 /** The {@link FeatureCall}s of one shard: it queries their secondary keys while their events commit, and joins both results. */
 final class FeatureCalls {
+    /** Bounds the values that wait in the calls. It is below the backlog at which a connection drops answers. */
+    private static final long MAX_HELD_BYTES = 8 << 20;
+
+    /** The number of calls bounds this much of each, so that calls with large values take no key from others. */
+    private static final int UNCOUNTED_CALL_BYTES = 4096;
+
     private final ShardContext context;
     private final ReplicaLookup replicas;
     private final KeyQueries queries;
@@ -43,6 +49,9 @@ final class FeatureCalls {
 
     /** Starts at a random number, so that a reply to an earlier run matches no call. */
     private long nextId;
+
+    /** The sum of {@link FeatureCall#chargedBytes}. */
+    private long heldBytes;
 
     FeatureCalls(ShardContext context, ReplicaLookup replicas, long firstId) {
         this.context = context;
@@ -90,8 +99,11 @@ final class FeatureCalls {
         return responses;
     }
 
-    /** Makes later replies for {@code call} have no effect. */
+    /** Frees the values of {@code call}, and makes later replies for it have no effect. */
     void endCall(FeatureCall call) {
+        heldBytes -= call.chargedBytes;
+        call.chargedBytes = 0;
+        call.clearStates();
         if (call.pendingSlots != 0) {
             call.pendingSlots = 0;
             callsById.remove(call.id);
@@ -113,7 +125,8 @@ final class FeatureCalls {
             // The client cannot decode the values of a schema that this shard has not announced.
             if (content.length > 0
                     && schemaRevision
-                            <= Math.max(call.schemaRevision, context.schemas().getRevision())) {
+                            <= Math.max(call.schemaRevision, context.schemas().getRevision())
+                    && tryCharge(call, call.getStateBytes() + content.length)) {
                 call.addState(slot, content, maxSourceOffset);
             }
             if (isFinal) {
@@ -177,8 +190,14 @@ final class FeatureCalls {
         } else if (call.pendingSlots != 0
                 && nowNanos < call.deadlineNanos
                 && heldCalls.size() < context.config().options().maxPendingRequests()) {
+            int answerBytes = frame.getRemaining();
             answerWriter.holdAnswer(call, frame, state);
-            heldCalls.add(call);
+            if (tryCharge(call, call.getStateBytes() + answerBytes)) {
+                heldCalls.add(call);
+            } else {
+                answerWriter.releaseAnswer(call);
+                endCall(call);
+            }
         } else {
             answerWriter.writeResponse(call, frame, state);
             endCall(call);
@@ -189,7 +208,24 @@ final class FeatureCalls {
         call.pendingSlots &= ~(1L << slot);
         if (call.pendingSlots == 0) {
             callsById.remove(call.id);
-            answerWriter.releaseAnswer(call);
+            if (call.heldAnswer != null) {
+                answerWriter.releaseAnswer(call);
+                endCall(call);
+            }
         }
+    }
+
+    /** Returns whether {@code call} may hold {@code byteCount} in total, and then counts them. */
+    private boolean tryCharge(FeatureCall call, long byteCount) {
+        long addedBytes = byteCount - UNCOUNTED_CALL_BYTES - call.chargedBytes;
+        if (addedBytes <= 0) {
+            return true;
+        }
+        if (heldBytes >= MAX_HELD_BYTES) {
+            return false;
+        }
+        heldBytes += addedBytes;
+        call.chargedBytes += addedBytes;
+        return true;
     }
 }

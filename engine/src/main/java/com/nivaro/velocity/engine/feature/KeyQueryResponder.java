@@ -11,6 +11,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.LongHashSet;
 
 /**
  * Answers the {@link KeyQueries} for the replicas of one shard, and keeps their proofs recent while queries arrive.
@@ -45,6 +46,11 @@ final class KeyQueryResponder {
 
     private static final int MAX_MESSAGE_BYTES = 128 * 1024;
 
+    private static final int MIN_LARGE_REPLY_BYTES = 4096;
+
+    /** A query has about 30 bytes and its reply up to 1 MiB, so their number bounds neither time nor memory. */
+    private static final int MAX_LARGE_BYTES_PER_POLL = 2 << 20;
+
     private record Batch(
             int partition, int originNodeId, int originPartition, int triedZoneCount, List<KeyQuery> queries) {
         Batch withQueries(List<KeyQuery> newQueries) {
@@ -61,6 +67,10 @@ final class KeyQueryResponder {
     private final List<Batch> batches = new ArrayList<>();
     private final List<HeldBatch> heldBatches = new ArrayList<>();
     private final ByteWriter replies = new ByteWriter();
+    /** The kinds of key that have had a large reply in this poll; see {@link #computeKeyKind}. */
+    private final LongHashSet largeKeyKinds = new LongHashSet();
+
+    private long largeReplyBytes;
     private long roundsEndNanos = Instants.NEVER;
     private long firstRoundDeadlineNanos = Instants.NEVER;
     private long nextRoundNanos;
@@ -86,6 +96,10 @@ final class KeyQueryResponder {
 
     /** Answers the queued queries, and returns the next deadline. It precedes the polls of the replicas, which can apply their events. */
     long answerQueries(long nowNanos) {
+        if (largeReplyBytes > 0) {
+            largeReplyBytes = 0;
+            largeKeyKinds.clear();
+        }
         if (!batches.isEmpty()) {
             if (nowNanos >= roundsEndNanos) {
                 firstRoundDeadlineNanos = nowNanos + FIRST_ROUND_TIMEOUT_NANOS;
@@ -204,13 +218,24 @@ final class KeyQueryResponder {
         long maxSourceOffset = reader.getState().getInbox().getMaxAppliedOffset(query.source());
         replies.writeLong(query.callId()).writeVarLong(query.slot()).writeBoolean(isFinal);
         int prefixOffset = SizePrefix.beginContent(replies.writeVarLong(maxSourceOffset));
-        if (stalenessMillis != SecondaryKeyReader.UNKNOWN_STALENESS) {
+        boolean exceedsBound =
+                largeReplyBytes >= MAX_LARGE_BYTES_PER_POLL && largeKeyKinds.contains(computeKeyKind(query));
+        if (stalenessMillis != SecondaryKeyReader.UNKNOWN_STALENESS && !exceedsBound) {
             reader.writeKey(query.key(), stalenessMillis, replies);
+        }
+        if (replies.getSize() - prefixOffset >= MIN_LARGE_REPLY_BYTES) {
+            largeReplyBytes += replies.getSize() - prefixOffset;
+            largeKeyKinds.add(computeKeyKind(query));
         }
         SizePrefix.endContent(replies, prefixOffset);
         if (replies.getSize() >= MAX_MESSAGE_BYTES) {
             sendReplies(batch, reader);
         }
+    }
+
+    /** Identifies a key's declaration, because the size of a reply is known only once it is written. */
+    private static long computeKeyKind(KeyQuery query) {
+        return (long) query.key().streamId() << Integer.SIZE | query.key().keyIndex();
     }
 
     private void sendReplies(Batch batch, SecondaryKeyReader reader) {

@@ -7,6 +7,6 @@ public enum KeyQueryResult {
     TIMEOUT,
     /** The key's replica may have counted the event already, as is usual for a retry. */
     OVERTAKEN,
-    /** No replica was current, or had the key in a schema that the client knows. */
+    /** No replica was current, or had the key in a schema that the client knows; or large values exceeded a bound. */
     UNAVAILABLE
 }

@@ -28,6 +28,7 @@ final class WriteSizes {
     private final ByteReader keyReader = new ByteReader();
     private @Nullable Schema schema;
     private long[] answerBytesByStream = {};
+    private long[] featureAnswerBytesByStream = {};
     private long[] defaultBytesByStream = {};
 
     WriteSizes(PartitionState state) {
@@ -49,10 +50,13 @@ final class WriteSizes {
         if (schema == null || schema.getRevision() != state.getSchema().getRevision()) {
             schema = state.getSchema();
             answerBytesByStream = schema.getStreams().stream()
-                    .mapToLong(stream -> stream.getPrimaryKey().aggregates().stream()
-                                    .filter(HashAggregates::returnsText)
-                                    .count()
-                            * Limits.MAX_EVENT_BYTES)
+                    .mapToLong(stream -> computeTextBytes(stream.getPrimaryKey()))
+                    .toArray();
+            featureAnswerBytesByStream = schema.getStreams().stream()
+                    .mapToLong(stream -> stream.keys().stream()
+                            .filter(key -> !key.isSecondary())
+                            .mapToLong(WriteSizes::computeTextBytes)
+                            .sum())
                     .toArray();
             defaultBytesByStream = schema.getStreams().stream()
                     .mapToLong(WriteSizes::computeDefaultBytes)
@@ -60,10 +64,15 @@ final class WriteSizes {
         }
         boolean isAppend = write.keys.length > 0 && RecordKeys.isEventKey(write.keys[0]);
         int outcomeStreamId = write.prepared.getOutcomeStreamId();
-        return (isAppend ? answerBytesByStream[readStreamId(write.keys[0])] : 0)
+        long[] bytesByStream = write.prepared.hasFeatures() ? featureAnswerBytesByStream : answerBytesByStream;
+        return (isAppend ? bytesByStream[readStreamId(write.keys[0])] : 0)
                 + (outcomeStreamId == PreparedWrite.NO_OUTCOME
                         ? 0
                         : OUTCOME_COPY_COUNT * defaultBytesByStream[outcomeStreamId]);
+    }
+
+    private static long computeTextBytes(KeyDefinition key) {
+        return key.aggregates().stream().filter(HashAggregates::returnsText).count() * Limits.MAX_EVENT_BYTES;
     }
 
     private static long computeDefaultBytes(StreamDefinition stream) {

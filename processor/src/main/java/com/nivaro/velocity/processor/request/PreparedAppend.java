@@ -61,6 +61,11 @@ public record PreparedAppend(
     }
 
     @Override
+    public boolean hasFeatures() {
+        return features != null;
+    }
+
+    @Override
     public long getRequiredTime() {
         return time == NO_TIME ? EXACT_TIME : time - Limits.MAX_FUTURE_MILLIS;
     }

@@ -24,6 +24,11 @@ record PreparedGuardedAppend(
         DecisionAvailability availability)
         implements PreparedWrite {
     @Override
+    public boolean hasFeatures() {
+        return append.hasFeatures();
+    }
+
+    @Override
     public byte[][] getRecordKeys() {
         return states.appendRecordKeys(append.getRecordKeys());
     }

@@ -19,6 +19,11 @@ public interface PreparedWrite {
         return NO_OUTCOME;
     }
 
+    /** Returns whether its answer has the values of local keys, which the partition also keeps for retries. */
+    default boolean hasFeatures() {
+        return false;
+    }
+
     /** Returns the lowest lower bound of the true time that suffices to log this write. */
     default long getRequiredTime() {
         return ANY_TIME;
