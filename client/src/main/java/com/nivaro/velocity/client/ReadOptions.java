@@ -91,7 +91,7 @@ public record ReadOptions(
 
     /** Adds {@code token} to the minimum positions that are already set. */
     public ReadOptions withMinPosition(Token token) {
-        Token merged = minPosition == null ? token : minPosition.merge(token);
+        Token merged = minPosition == null ? token : minPosition.combine(token);
         return new ReadOptions(
                 maxStalenessMillis, merged, listSources, timeout, pinnedNodeId, allowPartial, skipExpired, skipErased);
     }

@@ -101,16 +101,16 @@ public final class RequestRouter {
     }
 
     /**
-     * Fails with {@link ErrorCode#INVALID_TOKEN} unless the cluster has kept every offset of {@code tokens}.
+     * Fails with {@link ErrorCode#INVALID_TOKEN} unless the cluster has kept every offset of {@code token}.
      *
      * @param reportsLoss whether an offset that was lost without an operator's acceptance stops its partition's decisions
      */
-    public CompletableFuture<Boolean> requireKeptOffsets(List<Token> tokens, boolean reportsLoss, long deadlineNanos) {
+    public CompletableFuture<Boolean> requireKeptOffsets(Token token, boolean reportsLoss, long deadlineNanos) {
         ClusterMetadata cluster = submitter.getMetadata();
         if (cluster == null) {
             throw createMissingSchemaError();
         }
-        tokens.forEach(token -> token.requireCluster(cluster.getLayout()));
+        token.requireCluster(cluster.getLayout());
         WrittenOffsets offsets = cluster.getWrittenOffsets();
         if (!offsets.canCheckPositions()) {
             // This client can have connected before the level was activated.
@@ -122,12 +122,12 @@ public final class RequestRouter {
                                     ErrorCode.INVALID_INPUT,
                                     "min_position on a write needs `velocity upgrade finalize`");
                         }
-                        return requireKeptOffsets(tokens, reportsLoss, deadlineNanos);
+                        return requireKeptOffsets(token, reportsLoss, deadlineNanos);
                     });
         }
         List<CompletableFuture<PositionCheck>> checks = new ArrayList<>();
-        tokens.forEach(token -> token.forEachOffset((partition, offset) -> checks.add(
-                PositionCheck.checkOffset(submitter::submit, partition, offset, reportsLoss, deadlineNanos))));
+        token.forEachOffset((partition, offset) -> checks.add(
+                PositionCheck.checkOffset(submitter::submit, partition, offset, reportsLoss, deadlineNanos)));
         return FutureResults.whenAllDone(checks, () -> {
             for (CompletableFuture<PositionCheck> result : checks) {
                 PositionCheck check = FutureResults.getResult(result);

@@ -45,6 +45,7 @@ import com.nivaro.velocity.processor.state.PurgeBounds;
 import com.nivaro.velocity.processor.state.TimeSteps;
 import com.nivaro.velocity.protocol.LostOffsets;
 import com.nivaro.velocity.protocol.SchemaReadiness;
+import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -131,7 +132,8 @@ public final class PartitionState implements AutoCloseable {
             case FENCE_DECISIONS -> new EmptyWrite(CommandType.FENCE_DECISIONS);
             case ACCEPT_RESTORE ->
                 new RestoreAcceptance(components.restoreGuard().getUnrecordedLostSinceMillis());
-            case REPORT_LOST_POSITION -> new LostPositionReport(body.readCounter());
+            case REPORT_LOST_POSITION ->
+                new LostPositionReport(Timelines.limitReportedOffset(getOffset(), body.readCounter()));
             case REPORT_ARCHIVE -> new PreparedArchiveReport(ArchiveReport.read(body));
             case ERASE -> validator.prepareErasure(body);
             case ADD_TOMBSTONE -> validator.prepareTombstone(body);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.processor.aggregate.EvaluationRules;
 import com.nivaro.velocity.processor.format.CommandType;
-import com.nivaro.velocity.processor.request.LostPositionReport;
 import com.nivaro.velocity.processor.request.PreparedRead;
 import com.nivaro.velocity.processor.request.PreparedWrite;
 import com.nivaro.velocity.processor.request.RestoreAcceptance;
@@ -28,6 +27,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The bounded table of epochs, as tokens and cursors see it. */
 class RecentEpochsTest {
@@ -129,6 +130,22 @@ class RecentEpochsTest {
         assertThat(Timelines.getSequenceBase(addOutcome())).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {5, 1L << 33})
+    void keepsRoomForRestartsAfterAnyNumberOfInventedOffsets(long lead) {
+        for (int count = 0; count < 7000; count++) {
+            reportPosition(state.getOffset() + lead);
+        }
+        assertThat(state.findRestoreProblem()).contains("rollback of two disks");
+
+        for (int count = 0; count < 500; count++) {
+            long offset = state.getOffset();
+            epoch++;
+            skipOffsets();
+            assertThat(Timelines.isRestartGap(offset, state.getOffset())).isTrue();
+        }
+    }
+
     @Test
     void refusesDecisionsFromAReportedLossUntilItsAcceptance() {
         long keptOffset = addOutcome();
@@ -217,7 +234,10 @@ class RecentEpochsTest {
     }
 
     private void reportPosition(long offset) {
-        applyEntry(entry -> new LostPositionReport(offset).writeCommand(new byte[0][], NOW, entry));
+        PreparedWrite report = state.prepareWrite(
+                FrameType.REPORT_LOST_POSITION,
+                new ByteReader(new ByteWriter().writeVarLong(offset).toByteArray()));
+        applyEntry(entry -> report.writeCommand(new byte[0][], NOW, entry));
     }
 
     private void skipOffsets() {

@@ -17,11 +17,17 @@ public final class Timelines {
     /** Exceeds the commands that an owner can have uncommitted: 32,768 writes, and 16 MiB of deltas. */
     private static final long OFFSETS_PER_EPOCH = 1L << 20;
 
+    /** Offsets that are closer are of one epoch, unless a lost history and its successor have skipped alike by chance. */
+    public static final long MIN_FORK_DISTANCE = OFFSETS_PER_EPOCH / 2;
+
     /** Exceeds the offsets that a rollback of two disks can lose: 1,024 elections, or over an hour at 250,000 per second. */
     public static final long MIN_RESTART_GAP = 1L << 30;
 
     /** Skips end at this offset within a timeline, which leaves 2^41 offsets for commands and elections. */
     private static final long MAX_SKIP_TARGET = MAX_START_OFFSET + MAX_START_OFFSET / 2;
+
+    /** The last part of that room, which is for about 700 restarts. Reported offsets can be invented, so none takes it. */
+    private static final long RESERVED_SKIP_OFFSETS = 1L << 40;
 
     private Timelines() {}
 
@@ -33,6 +39,17 @@ public final class Timelines {
     /** Returns whether the timeline of {@code offset} has room to continue at {@code targetOffset}. */
     public static boolean canSkip(long offset, long targetOffset) {
         return targetOffset - getBaseOffset(offset) <= MAX_SKIP_TARGET;
+    }
+
+    /**
+     * Returns the offset to log when a caller reports {@code reportedOffset} as lost to a partition at {@code offset}. One
+     * whose skip would take the room of later restarts is replaced by one that is as lost, but causes no skip.
+     */
+    public static long limitReportedOffset(long offset, long reportedOffset) {
+        long endOffset = getBaseOffset(offset) + MAX_SKIP_TARGET;
+        return reportedOffset > offset && reportedOffset > endOffset - RESERVED_SKIP_OFFSETS
+                ? Math.max(reportedOffset, endOffset)
+                : reportedOffset;
     }
 
     /** Returns the lowest offset that the timeline of {@code offset} can have; 0 before any accepted data loss. */

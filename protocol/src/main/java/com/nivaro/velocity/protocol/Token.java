@@ -4,6 +4,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -14,9 +15,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Minimum offsets in the partitions of one cluster. Immutable. {@link #toString} is opaque and URL-safe. */
 public final class Token {
+    /** Bounds the size of a token into which a session merges all its answers. */
+    private static final int MAX_OFFSETS_PER_TIMELINE = 4;
+
+    /** Bounds the checks that one request causes. */
+    private static final int MAX_MEAN_OFFSETS_PER_PARTITION = 16;
+
     private final UUID clusterId;
 
-    /** Pairs of partition and offset, in rising order. A partition has at most one offset in each timeline. */
+    /** Pairs of partition and offset, in rising order. */
     private final long[] entries;
 
     private Token(UUID clusterId, long[] entries) {
@@ -51,8 +58,7 @@ public final class Token {
             entries[index + 1] = reader.readVarLong();
             boolean isOrdered = index == 0
                     || entries[index] > entries[index - 2]
-                    || (entries[index] == entries[index - 2]
-                            && Timelines.isInEarlierTimeline(entries[index - 1], entries[index + 1]));
+                    || (entries[index] == entries[index - 2] && entries[index + 1] > entries[index - 1]);
             if (entries[index + 1] < 0 || !isOrdered) {
                 throw new MalformedDataException("partition=%s is out of order, or offset=%s is negative"
                         .formatted(entries[index], entries[index + 1]));
@@ -71,13 +77,32 @@ public final class Token {
     }
 
     /**
-     * Returns a token with the higher offset of each partition and {@linkplain Timelines timeline}, because an offset
-     * after accepted data loss does not imply the earlier ones. Both tokens must come from one cluster.
+     * Returns a token with the higher offset of each partition. It also keeps a lower one from before an election or accepted
+     * data loss, which may be lost although the higher one exists. Both tokens must come from one cluster.
      */
     public Token merge(Token other) {
+        return mergeOffsets(other, Timelines.MIN_FORK_DISTANCE);
+    }
+
+    /** Like {@link #merge}, for the bounds of one request. It keeps offsets that are close together too. */
+    public Token combine(Token other) {
+        return mergeOffsets(other, 1);
+    }
+
+    /** Returns the {@link #combine} of at least one token, in a time that is about linear in their size. */
+    public static Token combineAll(List<Token> tokens) {
+        int middle = tokens.size() / 2;
+        return middle == 0
+                ? tokens.get(0)
+                : combineAll(tokens.subList(0, middle)).combine(combineAll(tokens.subList(middle, tokens.size())));
+    }
+
+    /** An offset replaces one of its timeline that is less than {@code minDistance} below it. */
+    private Token mergeOffsets(Token other, long minDistance) {
         other.requireClusterId(clusterId);
         long[] merged = new long[entries.length + other.entries.length];
         int length = 0;
+        int partitionIndex = 0;
         int ownIndex = 0;
         int otherIndex = 0;
         while (ownIndex < entries.length || otherIndex < other.entries.length) {
@@ -88,15 +113,40 @@ public final class Token {
                                     < 0);
             long partition = isOwnNext ? entries[ownIndex++] : other.entries[otherIndex++];
             long offset = isOwnNext ? entries[ownIndex++] : other.entries[otherIndex++];
-            if (length > 0
-                    && merged[length - 2] == partition
-                    && !Timelines.isInEarlierTimeline(merged[length - 1], offset)) {
+            if (length == 0 || merged[length - 2] != partition) {
+                partitionIndex = length;
+            } else if (measureDistance(merged[length - 1], offset) < minDistance) {
                 length -= 2;
             }
             merged[length++] = partition;
             merged[length++] = offset;
+            if (length - partitionIndex > 2 * MAX_OFFSETS_PER_TIMELINE) {
+                length = removeClosestOffset(merged, length);
+            }
         }
         return new Token(clusterId, Arrays.copyOf(merged, length));
+    }
+
+    /** Removes the one of the last entries that a fork is least likely to separate from the next. Returns the new length. */
+    private static int removeClosestOffset(long[] entries, int length) {
+        int closestIndex = -1;
+        long minDistance = Long.MAX_VALUE;
+        for (int index = length - 2 * (MAX_OFFSETS_PER_TIMELINE + 1); index < length - 2; index += 2) {
+            long distance = measureDistance(entries[index + 1], entries[index + 3]);
+            if (distance < minDistance) {
+                minDistance = distance;
+                closestIndex = index;
+            }
+        }
+        if (closestIndex < 0) {
+            return length;
+        }
+        System.arraycopy(entries, closestIndex + 2, entries, closestIndex, length - closestIndex - 2);
+        return length - 2;
+    }
+
+    private static long measureDistance(long lowerOffset, long offset) {
+        return Timelines.isInEarlierTimeline(lowerOffset, offset) ? Long.MAX_VALUE : offset - lowerOffset;
     }
 
     /** Throws {@link ErrorCode#INVALID_TOKEN} unless the cluster of {@code layout} can have issued this token. */
@@ -107,6 +157,12 @@ public final class Token {
                     ErrorCode.INVALID_TOKEN,
                     "the token names partition=%s, but partition_count=%s"
                             .formatted(entries[entries.length - 2], layout.getPartitionCount()));
+        }
+        if (entries.length / 2 > MAX_MEAN_OFFSETS_PER_PARTITION * layout.getPartitionCount()) {
+            throw new VelocityException(
+                    ErrorCode.INVALID_TOKEN,
+                    "the token has %s offsets, but partition_count=%s"
+                            .formatted(entries.length / 2, layout.getPartitionCount()));
         }
     }
 
@@ -126,11 +182,13 @@ public final class Token {
 
     /** Returns the highest offset of {@code partition} in a timeline before that of {@code offset}, or 0. */
     public long getEarlierTimelineOffset(int partition, long offset) {
-        if (Timelines.getBaseOffset(offset) == 0) {
-            return 0;
-        }
-        for (int index = entries.length - 2; index >= 0; index -= 2) {
-            if (entries[index] == partition && Timelines.isInEarlierTimeline(entries[index + 1], offset)) {
+        return getLowerOffset(partition, Timelines.getBaseOffset(offset));
+    }
+
+    /** Returns the highest offset of {@code partition} below {@code offset}, or 0. */
+    public long getLowerOffset(int partition, long offset) {
+        for (int index = entries.length - 2; index >= 0 && entries[index] >= partition; index -= 2) {
+            if (entries[index] == partition && entries[index + 1] < offset) {
                 return entries[index + 1];
             }
         }

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
@@ -59,6 +62,37 @@ class TokenTest {
     }
 
     @Test
+    void keepsAnOffsetThatARollbackOfTwoDisksMayHaveLost() {
+        long laterOffset = 10 + Timelines.MIN_FORK_DISTANCE;
+
+        Token merged = createTokens(laterOffset, 9, laterOffset + 5, 10)
+                .reduce(Token::merge)
+                .orElseThrow();
+
+        assertThat(listOffsets(Token.parse(merged.toString()))).containsExactly(10L, laterOffset + 5);
+    }
+
+    @Test
+    void keepsEveryTimelineAndTheOffsetsBeforeTheLargestGaps() {
+        long base = Timelines.getOffsetGap(0, Timelines.EPOCHS_PER_TIMELINE);
+        long[] offsets = LongStream.range(0, 100)
+                .map(index -> base + (index << 20) + index / 40 * Timelines.MIN_RESTART_GAP)
+                .toArray();
+
+        Token merged = createTokens(offsets).reduce(Token.of(CLUSTER_ID, Map.of(1, 10L)), Token::merge);
+
+        assertThat(listOffsets(merged)).containsExactly(10L, offsets[39], offsets[79], offsets[99]);
+    }
+
+    @Test
+    void combinesCloseOffsetsForOneRequest() {
+        Token combined =
+                Token.combineAll(createTokens(50, 7, 50, 8, 9, 21, 20, 51).toList());
+
+        assertThat(listOffsets(combined)).hasSize(4).contains(9L, 21L, 51L);
+    }
+
+    @Test
     void keepsItsReleasedTextFormat() {
         assertThat(TOKEN).hasToString("AQEAAAAAAAAAAgAAAAAAAAACAQoErAKf7UZE");
     }
@@ -87,9 +121,9 @@ class TokenTest {
     }
 
     @Test
-    void rejectsRepeatedPartition() {
+    void rejectsOffsetsOfAPartitionThatDoNotRise() {
         ByteWriter writer =
-                OpaqueText.TOKEN.beginEncoding().writeLong(1).writeLong(2).writeBytes(new byte[] {2, 3, 1, 3, 9});
+                OpaqueText.TOKEN.beginEncoding().writeLong(1).writeLong(2).writeBytes(new byte[] {2, 3, 9, 3, 9});
         String text = OpaqueText.TOKEN.endEncoding(writer);
         assertInvalid(() -> Token.parse(text));
     }
@@ -106,5 +140,15 @@ class TokenTest {
     private static void assertInvalid(Runnable action) {
         assertThat(catchThrowableOfType(VelocityException.class, action::run).getCode())
                 .isEqualTo(ErrorCode.INVALID_TOKEN);
+    }
+
+    private static Stream<Token> createTokens(long... offsets) {
+        return LongStream.of(offsets).mapToObj(offset -> Token.of(CLUSTER_ID, Map.of(1, offset)));
+    }
+
+    private static List<Long> listOffsets(Token token) {
+        List<Long> offsets = new ArrayList<>();
+        token.forEachOffset((partition, offset) -> offsets.add(offset));
+        return offsets;
     }
 }

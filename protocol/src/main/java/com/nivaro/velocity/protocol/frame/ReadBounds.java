@@ -105,17 +105,20 @@ public record ReadBounds(long maxStalenessNanos, int[] partitions, long[] offset
         for (int index = 0; index < minOffsets.length; index++) {
             int partition = firstPartition + index;
             long tokenOffset = token == null ? 0 : token.getOffset(partition);
-            long lowerOffset = keepsBothOffsets ? Math.min(minOffsets[index], tokenOffset) : 0;
-            long offset = Math.max(minOffsets[index], tokenOffset);
+            long minOffset = minOffsets[index];
+            long offset = Math.max(minOffset, tokenOffset);
             while (offset > 0) {
                 positionCount++;
                 if (body != null) {
                     body.writeVarLong(partition).writeVarLong(offset);
                 }
-                if (lowerOffset > 0 && lowerOffset < offset && !Timelines.isInEarlierTimeline(lowerOffset, offset)) {
-                    offset = lowerOffset;
+                if (token == null) {
+                    offset = 0;
+                } else if (keepsBothOffsets) {
+                    boolean hasMinOffset = minOffset < offset && !Timelines.isInEarlierTimeline(minOffset, offset);
+                    offset = Math.max(hasMinOffset ? minOffset : 0, token.getLowerOffset(partition, offset));
                 } else {
-                    offset = token == null ? 0 : token.getEarlierTimelineOffset(partition, offset);
+                    offset = token.getEarlierTimelineOffset(partition, offset);
                 }
             }
         }

@@ -10,6 +10,7 @@ import com.nivaro.velocity.client.RequestRouter;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MonotonicClock;
+import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.access.Access;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -93,9 +94,9 @@ final class ApiHandler {
             ClockCheck clock = RouteAccess.getAccess(route) == Access.PUBLIC
                     ? ClockCheck.UNCHECKED
                     : ClockCheck.readHeader(request.headers(), target, headNanos, callerClocks);
-            CompletableFuture<?> call = route.isWrite()
-                            && !target.getValues("min_position").isEmpty()
-                    ? checkMinPositions(target, caller)
+            Token minPosition = route.isWrite() ? target.findMinPosition() : null;
+            CompletableFuture<?> call = minPosition != null
+                    ? checkMinPosition(minPosition, target, caller)
                             .thenComposeAsync(
                                     _ -> callRoute(
                                             route, target, request.headers(), body, channel, caller, charge, clock),
@@ -117,9 +118,9 @@ final class ApiHandler {
     }
 
     /** Only a caller that may decide can stop decisions with a lost token. */
-    private CompletableFuture<Boolean> checkMinPositions(RequestTarget target, Caller caller) {
+    private CompletableFuture<Boolean> checkMinPosition(Token minPosition, RequestTarget target, Caller caller) {
         return router.requireKeptOffsets(
-                target.listMinPositions(),
+                minPosition,
                 caller.principal()
                         .isAllowed(Access.DECIDE_ON_STREAM, target.segments().get(3)),
                 MonotonicClock.nanoTime()

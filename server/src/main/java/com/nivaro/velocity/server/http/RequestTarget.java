@@ -115,15 +115,19 @@ record RequestTarget(List<String> segments, Map<String, List<String>> parameters
                 getBoolean("allow_partial"),
                 getBoolean("skip_expired"));
         options = getBoolean("skip_erased") ? options.withErasedSkipped() : options;
-        for (Token token : listMinPositions()) {
-            options = options.withMinPosition(token);
-        }
-        return options;
+        Token minPosition = findMinPosition();
+        return minPosition == null ? options : options.withMinPosition(minPosition);
     }
 
-    List<Token> listMinPositions() {
+    /** Returns the combined tokens, or null if there is none. */
+    @Nullable
+    Token findMinPosition() {
+        List<String> texts = getValues("min_position");
         try {
-            return getValues("min_position").stream().map(Token::parse).toList();
+            return texts.isEmpty()
+                    ? null
+                    : Token.combineAll(
+                            texts.stream().distinct().map(Token::parse).toList());
         } catch (VelocityException exception) {
             throw new VelocityException(
                     exception.getCode(), "query parameter 'min_position': " + exception.getMessage());

@@ -46,7 +46,7 @@ class HttpMemoryTest {
         try (InProcessCluster cluster = new InProcessCluster(directory, "")) {
             Path logFile = directory.resolve("node.log");
             cluster.foundNode(1);
-            Process node = startNode(cluster.getConfigFile(1), logFile);
+            Process node = startNode(cluster.getConfigFile(1), logFile, 192);
             try (ExecutorService senders = Executors.newFixedThreadPool(SENDER_COUNT)) {
                 InProcessCluster.waitUntil("the node accepts a batch", () -> isClusterKnown(cluster));
                 Callable<Integer> send = () -> sendRequest(cluster, request).status();
@@ -63,10 +63,10 @@ class HttpMemoryTest {
         }
     }
 
-    private static Process startNode(Path configFile, Path logFile) throws IOException {
+    static Process startNode(Path configFile, Path logFile, int heapMebibytes) throws IOException {
         return new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-Xmx192m",
+                        "-Xmx%sm".formatted(heapMebibytes),
                         "-XX:MaxDirectMemorySize=256m",
                         "-XX:+ExitOnOutOfMemoryError",
                         "--enable-native-access=ALL-UNNAMED",
@@ -80,7 +80,7 @@ class HttpMemoryTest {
                 .start();
     }
 
-    private static boolean isClusterKnown(InProcessCluster cluster) {
+    static boolean isClusterKnown(InProcessCluster cluster) {
         try {
             return sendRequest(
                             cluster,

@@ -128,6 +128,35 @@ class RolledBackDisksTest {
     }
 
     @Test
+    void refusesALostTokenThatIsGivenBesideALaterOneOrMergedWithIt() throws IOException {
+        Token lostToken;
+        try (VelocityClient client = cluster.connectClient()) {
+            lostToken = client.append(STREAM, createCharge("lost", "c1")).getToken();
+        }
+        rollDisksBack();
+        // The lost history may have skipped further. The report of its offset makes the partition pass it.
+        sendRefund("r1", "?min_position=" + lostToken).requireProblem(400, "invalid_token", "is lost");
+
+        try (VelocityClient client = cluster.connectClient();
+                RawHttpConnection http = new RawHttpConnection(cluster.getHttpPort(1))) {
+            Token laterToken =
+                    client.append(STREAM, createCharge("later", "c1")).getToken();
+            for (String path : List.of("card/c1", "merchant/m1")) {
+                String target = "/v1/streams/transactions/keys/%s?timeout_ms=60000&min_position=".formatted(path);
+                http.get(target + laterToken + "&min_position=" + keptToken).requireOk();
+                http.get(target + keptToken.merge(laterToken)).requireOk();
+                http.get(target + laterToken + "&min_position=" + lostToken).requireProblem(400, "invalid_token", "");
+                // The two histories can have skipped alike.
+                if (!lostToken.merge(laterToken).equals(laterToken)) {
+                    http.get(target + lostToken.merge(laterToken)).requireProblem(400, "invalid_token", "");
+                }
+            }
+            sendRefund("r1", "?min_position=%s&min_position=%s".formatted(laterToken, lostToken))
+                    .requireProblem(400, "invalid_token", "is lost");
+        }
+    }
+
+    @Test
     void reportsAForkSinceAMarkThatWasKept() throws IOException {
         try (VelocityClient client = cluster.connectClient()) {
             client.append(STREAM, createCharge("lost", "c1"));
