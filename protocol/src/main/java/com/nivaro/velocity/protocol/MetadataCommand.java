@@ -27,7 +27,7 @@ public sealed interface MetadataCommand {
             case FinalizeUpgrade.CODE ->
                 new FinalizeUpgrade(reader.readVarInt(), reader.hasRemaining() && reader.readBoolean());
             case CancelMoves.CODE -> new CancelMoves();
-            case RecordBackup.CODE -> new RecordBackup(LastBackup.read(reader));
+            case RecordBackup.CODE -> RecordBackup.readBody(reader);
             case RegisterSource.CODE -> RegisterSource.readBody(reader);
             default -> throw new MalformedDataException("unknown metadata command %s".formatted(code));
         };
@@ -166,13 +166,36 @@ public sealed interface MetadataCommand {
         }
     }
 
-    /** Records a complete backup, so that the cluster can report its age. */
-    record RecordBackup(LastBackup backup) implements MetadataCommand {
+    /**
+     * Records a complete backup, so that the cluster can report its age.
+     *
+     * @param target empty below feature level 4
+     * @param startsSchedule whether further backups to {@code target} are expected, if it has no schedule yet
+     */
+    record RecordBackup(LastBackup backup, String target, boolean startsSchedule) implements MetadataCommand {
         private static final int CODE = 10;
+
+        public RecordBackup {
+            target = target.substring(Math.max(0, target.length() - BackupSchedules.MAX_TARGET_LENGTH));
+        }
+
+        public RecordBackup(LastBackup backup) {
+            this(backup, "", false);
+        }
+
+        private static RecordBackup readBody(ByteReader reader) {
+            LastBackup backup = LastBackup.read(reader);
+            return reader.hasRemaining()
+                    ? new RecordBackup(backup, reader.readString(), reader.readBoolean())
+                    : new RecordBackup(backup);
+        }
 
         @Override
         public void write(ByteWriter writer) {
             backup.write(writer.writeByte(CODE));
+            if (!target.isEmpty()) {
+                writer.writeString(target).writeBoolean(startsSchedule);
+            }
         }
     }
 }

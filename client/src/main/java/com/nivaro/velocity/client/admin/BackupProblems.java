@@ -1,5 +1,6 @@
 package com.nivaro.velocity.client.admin;
 
+import com.nivaro.velocity.protocol.BackupSchedules;
 import com.nivaro.velocity.protocol.LastBackup;
 import com.nivaro.velocity.protocol.SchemaAcceptance;
 import com.nivaro.velocity.protocol.frame.ArchiveReport;
@@ -7,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The status problems of an overdue backup, an archive that is behind, and a connector that waits after a restore. */
 public final class BackupProblems {
@@ -36,18 +38,33 @@ public final class BackupProblems {
     private static List<String> listBackupProblems(List<Map<String, Long>> nodeCounters) {
         return nodeCounters.stream()
                 .filter(counters -> counters.containsKey(LastBackup.AGE_SECONDS))
-                .min(Comparator.comparing(counters -> counters.getOrDefault(LastBackup.AGE_SECONDS, 0L)))
-                .map(counters -> describeAge(
-                        counters.getOrDefault(LastBackup.AGE_SECONDS, 0L),
-                        counters.getOrDefault(LastBackup.MAX_AGE_SECONDS, 0L)))
-                .orElse(List.of());
+                .map(BackupProblems::findOverdueBackup)
+                .min(Comparator.comparing(
+                        problem -> problem.map(OverdueBackup::ageSeconds).orElse(0L)))
+                .flatMap(problem -> problem.map(OverdueBackup::formatProblem))
+                .stream()
+                .toList();
     }
 
-    private static List<String> describeAge(long ageSeconds, long maxAgeSeconds) {
+    private static Optional<OverdueBackup> findOverdueBackup(Map<String, Long> counters) {
+        long ageSeconds = counters.getOrDefault(LastBackup.AGE_SECONDS, 0L);
+        long maxAgeSeconds = counters.getOrDefault(LastBackup.MAX_AGE_SECONDS, 0L);
+        String target = counters.keySet().stream()
+                .filter(name -> name.startsWith(BackupSchedules.TARGET_COUNTER_PREFIX))
+                .map(name -> name.substring(BackupSchedules.TARGET_COUNTER_PREFIX.length()))
+                .findFirst()
+                .orElse("");
         return maxAgeSeconds == 0 || ageSeconds <= maxAgeSeconds
-                ? List.of()
-                : List.of(("the last backup is %s s old, and the next was due after %s s; run `velocity backup`, with"
-                                + " `--max-age 36500d` if no further one is planned")
-                        .formatted(ageSeconds, maxAgeSeconds));
+                ? Optional.empty()
+                : Optional.of(new OverdueBackup(ageSeconds, maxAgeSeconds, target));
+    }
+
+    /** {@code target} is empty if a backup to any target would do. */
+    private record OverdueBackup(long ageSeconds, long maxAgeSeconds, String target) {
+        String formatProblem() {
+            return ("the last backup is %s s old, and the next was due after %s s; run `velocity backup%s`, with"
+                            + " `--max-age 36500d` if no further one is planned")
+                    .formatted(ageSeconds, maxAgeSeconds, target.isEmpty() ? "" : " " + target);
+        }
     }
 }

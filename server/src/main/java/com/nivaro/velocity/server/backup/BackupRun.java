@@ -14,6 +14,7 @@ import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.frame.BackupStep;
 import com.nivaro.velocity.protocol.frame.BackupTicket;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.server.metadata.FirstLevelMetadata;
 import com.nivaro.velocity.storage.archive.ArchiveLog;
 import com.nivaro.velocity.storage.backup.BackupCatalog;
@@ -98,8 +99,11 @@ public final class BackupRun {
         new ArchiveLog(target.getStore()).requireEmpty();
         try (var _ = target.lockTarget()) {
             requireSameCluster();
+            // A single backup with the default limit is more likely a copy than the start of a schedule.
+            boolean startsSchedule = !options.maxAge().equals(Options.DEFAULT_MAX_AGE)
+                    || !target.listIds().isEmpty();
             Result result = takeBase();
-            reportBackup(result.backup().cutTime());
+            reportBackup(result.backup().cutTime(), startsSchedule);
             return result;
         }
     }
@@ -233,15 +237,27 @@ public final class BackupRun {
     }
 
     /** The backup is complete even if the metadata group cannot record it. */
-    private void reportBackup(Instant cutTime) {
+    private void reportBackup(Instant cutTime, boolean startsSchedule) {
         try {
             var backup = new LastBackup(cutTime.toEpochMilli(), options.maxAge().toMillis());
-            client.submitMetadataCommand(new MetadataCommand.RecordBackup(backup), false);
+            client.submitMetadataCommand(
+                    client.getMetadata().featureLevels().isLevelActive(FeatureRange.FOURTH_LEVEL)
+                            ? new MetadataCommand.RecordBackup(backup, formatScheduleName(), startsSchedule)
+                            : new MetadataCommand.RecordBackup(backup),
+                    false);
         } catch (VelocityException failure) {
             options.progressListener()
                     .accept("warning: the cluster may go on reporting the age of the previous backup: "
                             + failure.getMessage());
         }
+    }
+
+    /** Every spelling of a directory's path gives the same name. */
+    private String formatScheduleName() {
+        String location = target.toString();
+        return location.contains("://")
+                ? location
+                : Path.of(location).toAbsolutePath().normalize().toString();
     }
 
     /**

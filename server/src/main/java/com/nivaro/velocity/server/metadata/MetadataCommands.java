@@ -1,14 +1,15 @@
 package com.nivaro.velocity.server.metadata;
 
+import com.nivaro.velocity.protocol.BackupSchedules;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.LastBackup;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.NodeState;
 import com.nivaro.velocity.protocol.PlannedMove;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,15 +34,22 @@ final class MetadataCommands {
                         UpgradeFinalizer.advanceLevels(state, upgrade.level(), observations),
                         upgrade.allowsNewDecisionIds());
             case MetadataCommand.CancelMoves _ -> MoveScheduler.cancelMoves(state, observations);
-            case MetadataCommand.RecordBackup record -> recordBackup(state, record.backup(), observations);
+            case MetadataCommand.RecordBackup record -> recordBackup(state, record, observations);
             case MetadataCommand.RegisterSource source -> SourceRegistry.registerSource(state, source);
             case MetadataCommand.RemoveNodes removal -> removeNodes(state, removal.nodeIds(), observations);
             case MetadataCommand.ApplySchema change -> schemas.get().addVersion(state, change);
         };
     }
 
-    private static MetadataState recordBackup(MetadataState state, LastBackup reported, Observations observations) {
-        return state.withLastBackup(reported.mergeRecord(state.lastBackup(), observations.getWallClockMillis()));
+    private static MetadataState recordBackup(
+            MetadataState state, MetadataCommand.RecordBackup command, Observations observations) {
+        long nowMillis = observations.getWallClockMillis();
+        MetadataState next = state.withLastBackup(command.backup().mergeRecord(state.lastBackup(), nowMillis));
+        return command.target().isEmpty() || !state.featureLevels().isLevelActive(FeatureRange.FOURTH_LEVEL)
+                ? next
+                : next.withSection(
+                        BackupSchedules.SECTION,
+                        state.getSection(BackupSchedules.SECTION).recordBackup(command, nowMillis));
     }
 
     private static MetadataState rebalanceNodes(

@@ -6,8 +6,10 @@ import com.nivaro.velocity.client.admin.SchemaProblems;
 import com.nivaro.velocity.engine.ShardGauges;
 import com.nivaro.velocity.engine.host.Operation;
 import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.protocol.BackupSchedules;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.LastBackup;
+import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.SchemaAcceptance;
@@ -203,9 +205,12 @@ public final class NodeMetrics {
     }
 
     private void addBackupCounters(Map<String, Long> counters) {
-        LastBackup backup = context.view().getState().lastBackup();
+        MetadataState state = context.view().getState();
+        LastBackup backup = state.lastBackup();
         if (backup != null) {
-            backup.addCounters(context.config().environment().wallClock().millis(), counters);
+            state.getSection(BackupSchedules.SECTION)
+                    .addCounters(
+                            backup, context.config().environment().wallClock().millis(), counters);
         }
     }
 
@@ -214,7 +219,7 @@ public final class NodeMetrics {
         addBackupCounters(counters);
         builder.addGauge(
                 "velocity_backup_age_seconds",
-                "Time since the cut of the last backup; +Inf before the first.",
+                "Time since the cut of the last backup of the schedule that is due first; +Inf before the first.",
                 counters.containsKey(LastBackup.AGE_SECONDS)
                         ? counters.get(LastBackup.AGE_SECONDS)
                         : Double.POSITIVE_INFINITY);

@@ -4,10 +4,13 @@ import static com.nivaro.velocity.server.backup.PaymentTraffic.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.client.DecisionRequest;
+import com.nivaro.velocity.protocol.BackupSchedules;
 import com.nivaro.velocity.protocol.LastBackup;
 import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.restore.StoredBackups;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +39,35 @@ final class BackupScheduleTest {
     }
 
     @Test
+    void reportsAnOverdueTargetAfterABackupToAnotherUntilItsScheduleIsEnded() throws Exception {
+        try (var fixture = new ArchiveFixture(directory)) {
+            Path failing = directory.resolve("failing");
+            takeBackup(fixture, directory.resolve("failing/."), Duration.ofSeconds(1));
+            takeBackup(fixture, fixture.target, Duration.ofHours(1));
+            InProcessCluster.waitForProblem(fixture.client, "after 1 s; run `velocity backup %s`".formatted(failing));
+
+            takeBackup(fixture, fixture.target, Duration.ofDays(36_500));
+            InProcessCluster.waitUntil(
+                    "no backup is overdue", () -> fixture.client.getStatus().isHealthy());
+        }
+    }
+
+    @Test
+    void expectsNoSecondBackupInATargetThatHasOnlyOneWithTheDefaultLimit() throws Exception {
+        try (var fixture = new ArchiveFixture(directory)) {
+            takeBackup(fixture, directory.resolve("copy"), BackupRun.Options.DEFAULT_MAX_AGE);
+            fixture.takeBackup();
+            fixture.takeBackup();
+            InProcessCluster.waitUntil(
+                    "only the repeated target has a schedule",
+                    () -> fixture.client.getMetadata().getSection(BackupSchedules.SECTION).schedules().stream()
+                            .map(BackupSchedules.Schedule::target)
+                            .toList()
+                            .equals(List.of(fixture.target.toString())));
+        }
+    }
+
+    @Test
     void countsNoBaseOfAnArchiveAsTheScheduledBackup() throws Exception {
         try (var fixture = new ArchiveFixture(directory)) {
             fixture.takeBackup();
@@ -47,5 +79,9 @@ final class BackupScheduleTest {
             }
             assertThat(fixture.client.getMetadata().lastBackup()).isNotNull().isEqualTo(scheduled);
         }
+    }
+
+    private static void takeBackup(ArchiveFixture fixture, Path target, Duration maxAge) throws Exception {
+        new BackupRun(fixture.client, target, new BackupRun.Options(null, 1L << 40, maxAge, _ -> {})).takeBackup();
     }
 }
