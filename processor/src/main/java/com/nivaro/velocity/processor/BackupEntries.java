@@ -4,8 +4,10 @@ import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.FormatVersions;
 import com.nivaro.velocity.processor.packing.EntryUnpacker;
 import com.nivaro.velocity.processor.state.ArchiveProgress;
+import com.nivaro.velocity.processor.state.Erasures;
 import com.nivaro.velocity.processor.state.PartitionLineage;
 import com.nivaro.velocity.processor.state.RestoreGuard;
+import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -14,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,11 +134,12 @@ public final class BackupEntries {
             }
         }
 
-        /** Erases the keys of those {@code tombstones} that are new, and whose streams the partition has. */
+        /** Erases the keys of those {@code tombstones} that are new, also in streams that the partition does not have yet. */
         public void applyErasures(List<Tombstone> tombstones) {
-            for (Tombstone tombstone : tombstones) {
-                if (tombstone.streamId() < state.getSchema().getStreams().size()
-                        && !state.getTombstones().contains(tombstone)) {
+            List<String> streamNames = Erasures.listStreamNames(state.getSchema());
+            for (Tombstone recorded : tombstones) {
+                Tombstone tombstone = recorded.resolveStream(streamNames);
+                if (!state.getTombstones().contains(tombstone)) {
                     ByteWriter entry = new ByteWriter().writeLong(state.getLogTime());
                     byte[] body = tombstone.write(new ByteWriter()).toByteArray();
                     CommandType.ERASE.writeCommand(body, 0, body.length, entry);
@@ -166,17 +168,24 @@ public final class BackupEntries {
         }
     }
 
-    /** Passes the tombstone of each erasure in a recorded {@code chunk} to {@code consumer}. */
-    public static void visitErasures(byte[] chunk, Consumer<Tombstone> consumer) {
-        visitErasures(FormatVersions.readVersion(new ByteReader(chunk), VERSION, "backup entries"), true, consumer);
+    /** Receives the erasures of entries, and the schemas that name their streams. */
+    public interface ErasureVisitor {
+        void visitErasure(Tombstone tombstone);
+
+        void visitSchema(SchemaSource source);
+    }
+
+    /** Passes each erasure and schema in a recorded {@code chunk} to {@code visitor}. */
+    public static void visitErasures(byte[] chunk, ErasureVisitor visitor) {
+        visitErasures(FormatVersions.readVersion(new ByteReader(chunk), VERSION, "backup entries"), true, visitor);
     }
 
     /** The same for the {@code entries} of a {@code LogPage}. */
-    public static void visitArchivedErasures(byte[] entries, Consumer<Tombstone> consumer) {
-        visitErasures(new ByteReader(entries), false, consumer);
+    public static void visitArchivedErasures(byte[] entries, ErasureVisitor visitor) {
+        visitErasures(new ByteReader(entries), false, visitor);
     }
 
-    private static void visitErasures(ByteReader entries, boolean hasSteps, Consumer<Tombstone> consumer) {
+    private static void visitErasures(ByteReader entries, boolean hasSteps, ErasureVisitor visitor) {
         EntryUnpacker unpacker = new EntryUnpacker();
         while (entries.hasRemaining()) {
             entries.skipBytes(hasSteps ? 1 : 0);
@@ -188,7 +197,11 @@ public final class BackupEntries {
                 int length = entry.readVarInt();
                 int start = entry.skipBytes(length);
                 if (type == CommandType.ERASE) {
-                    consumer.accept(Tombstone.read(new ByteReader(entry.getArray(), start, length)));
+                    visitor.visitErasure(Tombstone.read(new ByteReader(entry.getArray(), start, length)));
+                } else if (type == CommandType.SCHEMA) {
+                    ByteReader command = new ByteReader(entry.getArray(), start, length);
+                    command.readVarLong();
+                    visitor.visitSchema(SchemaSource.read(command));
                 }
             }
         }

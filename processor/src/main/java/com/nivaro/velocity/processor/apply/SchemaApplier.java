@@ -68,6 +68,9 @@ public final class SchemaApplier {
             }
         }
         components.changeSchema(schema);
+        if (schema.getStreams().size() > previous.getStreams().size()) {
+            components.erasures().resolveStreams(schema);
+        }
         windows.getRules().followSchema(progress.getLogTime());
         for (StreamDefinition stream : schema.getStreams()) {
             for (KeyWindows key : windows.listWindows(stream.id())) {

@@ -108,9 +108,15 @@ public final class Tombstones {
             return false;
         }
         int keyHash = (int) ClusterLayout.hashKey(array, keyOffset, keyLength);
-        return (filter[getFilterIndex(keyHash)] & 1L << keyHash) != 0
-                && hasKeyHash(findFirstSlot(keyHash), keyHash)
-                && contains(Tombstone.create(streamId, array, keyOffset, keyLength));
+        if ((filter[getFilterIndex(keyHash)] & 1L << keyHash) == 0) {
+            return false;
+        }
+        for (int slot = findFirstSlot(keyHash); hasKeyHash(slot, keyHash); slot++) {
+            if (entries.get((int) index[slot]).tombstone().matchesKey(streamId, array, keyOffset, keyLength)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The same for the {@code text} that starts at {@code keyOffset}. */

@@ -240,6 +240,9 @@ public final class RequestValidator {
         Tombstone tombstone = Tombstone.read(body);
         long deltaSequence = body.readCounter();
         body.requireEnd();
+        if (tombstone.origin() != null) {
+            throw createInvalidInput("only a restore creates a tombstone with an origin");
+        }
         int source = tombstone.findPartition(partitionCount);
         if (components.inbox().getDeliveredSequence(source) < deltaSequence) {
             throw new VelocityException(

@@ -121,13 +121,31 @@ public record CheckpointMetadata(int partition, int partitionCount, List<Checkpo
         }
     }
 
-    /** Decodes only the tombstones of a checkpoint. */
-    public static Tombstones readTombstones(byte[] encoded) {
+    /**
+     * What a search for erasures needs of a checkpoint.
+     *
+     * @param schemas lead from the first version to the checkpoint's
+     * @param mayHaveLostData false proves that the partition has never accepted a loss
+     */
+    public record ErasureSummary(Tombstones tombstones, List<SchemaSource> schemas, boolean mayHaveLostData) {}
+
+    /** Decodes only the start of a checkpoint. */
+    public static ErasureSummary readErasureSummary(byte[] encoded) {
         ByteReader metadata = new ByteReader(encoded);
-        return metadata.readByte() == TAGGED_VERSION
-                ? TaggedSections.read(metadata)
-                        .decodeSection(CheckpointSection.TOMBSTONES_TAG, Tombstones.EMPTY, Tombstones::read)
-                : Tombstones.EMPTY;
+        int version = metadata.readByte();
+        Tombstones tombstones = Tombstones.EMPTY;
+        if (version == TAGGED_VERSION) {
+            tombstones = TaggedSections.read(metadata)
+                    .decodeSection(CheckpointSection.TOMBSTONES_TAG, Tombstones.EMPTY, Tombstones::read);
+            version = metadata.readByte();
+        }
+        if (version < V010_VERSION || version > DATA_LOSS_VERSION) {
+            throw new MalformedDataException("checkpoint metadata has format version=" + version);
+        }
+        metadata.readVarInt();
+        metadata.readVarInt();
+        metadata.readLong();
+        return new ErasureSummary(tombstones, metadata.readList(SchemaSource::read), version == DATA_LOSS_VERSION);
     }
 
     private void restorePositionalMembers(int version, ByteReader metadata, PartitionComponents components) {

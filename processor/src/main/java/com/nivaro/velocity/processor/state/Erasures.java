@@ -1,11 +1,14 @@
 package com.nivaro.velocity.processor.state;
 
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.Tombstones;
+import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The current {@link Tombstones} of a partition. An erasure is final: its key takes no further write. */
@@ -27,6 +30,23 @@ public final class Erasures {
         }
         tombstones = tombstones.withEntry(new Tombstones.Entry(tombstone, offset, logTime));
         return true;
+    }
+
+    /** Gives the tombstones that a restore has kept by name the ids of the streams that {@code schema} adds. */
+    public void resolveStreams(Schema schema) {
+        if (tombstones.listEntries().stream()
+                .anyMatch(entry -> entry.tombstone().streamId() == Tombstone.UNRESOLVED_STREAM_ID)) {
+            List<String> names = listStreamNames(schema);
+            tombstones = new Tombstones(tombstones.listEntries().stream()
+                    .map(entry -> new Tombstones.Entry(
+                            entry.tombstone().resolveStream(names), entry.offset(), entry.logTime()))
+                    .toList());
+        }
+    }
+
+    /** Returns the argument of {@link Tombstone#resolveStream}. */
+    public static List<String> listStreamNames(Schema schema) {
+        return schema.getStreams().stream().map(StreamDefinition::name).toList();
     }
 
     /** The largest list takes 9 ms to encode. */

@@ -1,73 +1,76 @@
 package com.nivaro.velocity.server.restore;
 
-import com.nivaro.velocity.processor.BackupEntries;
-import com.nivaro.velocity.processor.format.Tombstones;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
+import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.CheckpointMetadata;
+import com.nivaro.velocity.processor.state.Erasures;
 import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.protocol.codec.LittleEndian;
 import com.nivaro.velocity.server.backup.BackupSettings;
 import com.nivaro.velocity.storage.archive.ArchiveLog;
-import com.nivaro.velocity.storage.archive.LogSection;
 import com.nivaro.velocity.storage.backup.BackupCatalog;
+import com.nivaro.velocity.storage.backup.BackupFile;
 import com.nivaro.velocity.storage.backup.BackupTarget;
 import com.nivaro.velocity.storage.backup.ParallelTasks;
-import com.nivaro.velocity.storage.checkpoint.StoredCheckpoint;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import java.io.IOException;
-import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
+import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The erasures that a backup target has recorded after the checkpoints of a {@link RestorePoint}. A restore repeats them, so that an
- * earlier backup brings no erased key back. A damaged file is skipped, since it may be the reason to restore an earlier backup.
+ * The erasures that a backup target has recorded, and that the checkpoints of a {@link RestorePoint} lack. A restore repeats
+ * them, so that an earlier backup brings no erased key back.
  */
 final class LaterErasures {
-    private static final Logger LOGGER = LoggerFactory.getLogger(LaterErasures.class);
-    private static final int THREAD_COUNT = 8;
+    private static final int MAX_MESSAGE_COUNT = 10;
 
     private final BackupTarget target;
+    private final BackupCatalog catalog;
+    private final List<String> streamNames;
     private final List<Set<Tombstone>> tombstonesByPartition;
+    private final UnreadFiles unreadFiles = new UnreadFiles();
 
-    /** Reads the manifests and entries of the newest backup, and the archived log after that backup and after {@code point}. */
+    /** The tombstone of a sensitive key matches only in a cluster with the same secret. */
+    private final Map<Long, String> streamNameBySecretFingerprint = new TreeMap<>();
+
     LaterErasures(BackupTarget target, RestorePoint point) throws IOException {
         this.target = target;
-        tombstonesByPartition = Stream.<Set<Tombstone>>generate(ConcurrentHashMap::newKeySet)
-                .limit(point.catalog().getPartitionCount())
+        catalog = point.catalog();
+        streamNames = Erasures.listStreamNames(
+                Schema.parseHistory(BackupSettings.decode(catalog.settings()).schemas()));
+        tombstonesByPartition = Stream.<Set<Tombstone>>generate(HashSet::new)
+                .limit(catalog.getPartitionCount())
                 .toList();
-        Instant backupTime = Instant.EPOCH;
-        for (String id : target.listIds().reversed()) {
-            try {
-                BackupCatalog catalog = target.readCatalog(id);
-                if (isOfSameCluster(catalog, point.catalog())) {
-                    runForEachPartition(partition -> addBackup(catalog, partition));
-                    backupTime = catalog.cutTime();
-                    break;
-                }
-            } catch (DamagedStoreException damage) {
-                logDamage(damage);
-            }
+        var log = new ArchiveLog(target.getStore());
+        NavigableSet<Long> sequences = log.listObjects().navigableKeySet();
+        var backups = new BackupErasureSearch(target, catalog, unreadFiles, this::addErasures);
+        backups.searchBackups(!sequences.isEmpty());
+        if (!sequences.isEmpty()) {
+            new LogErasureSearch(log, sequences, backups, unreadFiles)
+                    .searchLog(point.log())
+                    .forEach(this::addErasures);
         }
-        addArchive(Math.max(backupTime.toEpochMilli(), point.catalog().cutTime().toEpochMilli()));
-        runForEachPartition(partition -> {
-            Set<Tombstone> tombstones = tombstonesByPartition.get(partition);
-            if (!tombstones.isEmpty()) {
-                listTombstones(point.catalog(), partition).forEach(tombstones::remove);
-            }
-        });
+        ParallelTasks.runForEach(
+                BackupErasureSearch.listPartitions(catalog),
+                BackupErasureSearch.THREAD_COUNT,
+                this::removeRestoredTombstones);
     }
 
     /** Returns them in the same order on every node. */
     List<Tombstone> listTombstones(int partition) {
         return tombstonesByPartition.get(partition).stream()
-                .sorted(Comparator.comparing(Tombstone::digest, Arrays::compare))
+                .sorted(Comparator.comparing(Tombstone::digest, Arrays::compare)
+                        .thenComparing(tombstone -> String.valueOf(tombstone.origin())))
                 .toList();
     }
 
@@ -79,55 +82,93 @@ final class LaterErasures {
                 .sum();
     }
 
-    private void addBackup(BackupCatalog catalog, int partition) throws IOException {
-        Set<Tombstone> tombstones = tombstonesByPartition.get(partition);
-        tombstones.addAll(listTombstones(catalog, partition));
-        target.readEntries(catalog, partition, chunk -> BackupEntries.visitErasures(chunk, tombstones::add));
-    }
-
-    /** Begins with the object of the last cut before {@code timeMillis}. */
-    private void addArchive(long timeMillis) throws IOException {
-        var log = new ArchiveLog(target.getStore());
-        long firstSequence = 0;
-        try {
-            firstSequence = log.findCutUntil(timeMillis - 1).sequence();
-        } catch (DamagedStoreException damage) {
-            logDamage(damage);
-        }
-        ParallelTasks.runForEach(log.listObjects().tailMap(firstSequence).keySet(), THREAD_COUNT, sequence -> {
-            try {
-                for (LogSection section : log.readContent(sequence).sections()) {
-                    BackupEntries.visitArchivedErasures(
-                            section.entries(), tombstonesByPartition.get(section.partition())::add);
-                }
-            } catch (DamagedStoreException damage) {
-                logDamage(damage);
+    /** Throws if a cluster with {@code secretFingerprint} can lack a recorded erasure. Null stands for a reader that adds no stream. */
+    void requireAll(@Nullable Long secretFingerprint) throws IOException {
+        List<String> problems = new ArrayList<>(unreadFiles.listProblems());
+        streamNameBySecretFingerprint.forEach((fingerprint, streamName) -> {
+            if (secretFingerprint != null && !secretFingerprint.equals(fingerprint)) {
+                problems.add(
+                        "the erasures of stream %s, whose primary key is sensitive, need the secret of their cluster"
+                                .formatted(streamName));
             }
         });
+        if (!problems.isEmpty()) {
+            throw new IOException(
+                    "erased keys could return: %s. Correct that, or give --allow-unread-erasures and repeat the erasures yourself"
+                            .formatted(String.join("; ", limitMessages(problems))));
+        }
     }
 
-    private List<Tombstone> listTombstones(BackupCatalog catalog, int partition) throws IOException {
-        StoredCheckpoint checkpoint = target.readCheckpoint(catalog, partition);
-        return checkpoint == null
-                ? List.of()
-                : CheckpointMetadata.readTombstones(checkpoint.metadata()).listEntries().stream()
-                        .map(Tombstones.Entry::tombstone)
+    /** Names the unread files that no recorded erasure depends on, and with {@code includesProblems} the others too. */
+    List<String> listWarnings(boolean includesProblems) {
+        List<String> warnings = new ArrayList<>(includesProblems ? unreadFiles.listProblems() : List.of());
+        warnings.addAll(unreadFiles.listWarnings());
+        return limitMessages(warnings);
+    }
+
+    private static List<String> limitMessages(List<String> messages) {
+        return messages.size() <= MAX_MESSAGE_COUNT
+                ? messages
+                : Stream.concat(
+                                messages.stream().limit(MAX_MESSAGE_COUNT),
+                                Stream.of("%s further files cannot be read"
+                                        .formatted(messages.size() - MAX_MESSAGE_COUNT)))
                         .toList();
     }
 
-    private void runForEachPartition(ParallelTasks.Task<Integer> task) throws IOException {
-        ParallelTasks.runForEach(
-                IntStream.range(0, tombstonesByPartition.size()).boxed().toList(), THREAD_COUNT, task);
+    /** Ids of streams differ between clusters, and after the loss of a schema version, so streams are matched by name. */
+    private void addErasures(RecordedErasures recorded) {
+        if (recorded.getEntries().isEmpty()) {
+            return;
+        }
+        if (recorded.getPartitionCount() != catalog.getPartitionCount()) {
+            unreadFiles.addProblem(recorded.getDescription() + " has erasures, but another partition_count", true);
+            return;
+        }
+        List<StreamDefinition> streams = recorded.listStreams();
+        for (RecordedErasures.Entry entry : recorded.getEntries()) {
+            Tombstone tombstone = entry.tombstone();
+            Tombstone.Origin origin = tombstone.origin();
+            if (tombstone.streamId() < streams.size()) {
+                StreamDefinition stream = streams.get(tombstone.streamId());
+                origin = Objects.requireNonNullElse(origin, new Tombstone.Origin(stream.name(), stream.id()));
+                if (stream.getPrimaryKey().field().sensitive()) {
+                    streamNameBySecretFingerprint.put(recorded.getSecretFingerprint(), stream.name());
+                }
+            }
+            if (origin == null) {
+                unreadFiles.addProblem(
+                        recorded.getDescription() + " has erasures of a stream that no schema names", true);
+                continue;
+            }
+            Tombstone resolved = new Tombstone(tombstone.streamId(), tombstone.keyHash(), tombstone.digest(), origin)
+                    .resolveStream(streamNames);
+            tombstonesByPartition.get(entry.partition()).add(resolved);
+            // The files of the key's own partition may be among those that cannot be read.
+            tombstonesByPartition
+                    .get(resolved.findPartition(catalog.getPartitionCount()))
+                    .add(resolved);
+        }
     }
 
-    /** A restored cluster has a new id, but keeps the secret. */
-    private static boolean isOfSameCluster(BackupCatalog first, BackupCatalog second) {
-        return first.getPartitionCount() == second.getPartitionCount()
-                && BackupSettings.decode(first.settings()).secretFingerprint()
-                        == BackupSettings.decode(second.settings()).secretFingerprint();
-    }
-
-    private static void logDamage(DamagedStoreException damage) {
-        LOGGER.warn("the restore can lack later erasures, which must then be repeated: {}", damage.getMessage());
+    private void removeRestoredTombstones(int partition) throws IOException {
+        Set<Tombstone> tombstones = tombstonesByPartition.get(partition);
+        if (tombstones.isEmpty()) {
+            return;
+        }
+        try {
+            for (BackupFile file : BackupTarget.listStateFiles(catalog, partition)) {
+                target.readStateFile(
+                        partition,
+                        file,
+                        checkpoint -> CheckpointMetadata.readErasureSummary(checkpoint.metadata())
+                                .tombstones()
+                                .listEntries()
+                                .forEach(entry -> tombstones.remove(entry.tombstone())),
+                        _ -> {});
+            }
+        } catch (DamagedStoreException _) {
+            // The restore of this partition fails with the same message.
+        }
     }
 }

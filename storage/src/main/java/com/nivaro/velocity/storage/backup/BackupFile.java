@@ -14,8 +14,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file of a backup. Backups share it for as long as their sources offer a file with the same name and fingerprint.
@@ -29,6 +32,8 @@ public record BackupFile(String name, long byteCount, long fingerprint, int chec
     static final String ENTRIES_NAME = "entries";
 
     private static final int FINGERPRINT_BYTES = 16 << 10;
+    private static final Pattern STORED_NAME =
+            Pattern.compile("(.+)\\.([0-9a-f]{16})\\.([0-9a-f]{8})(?:-([1-9][0-9]{0,17}))?");
 
     public BackupFile(String name, long byteCount, long fingerprint, int checksum) {
         this(name, byteCount, fingerprint, checksum, 0);
@@ -58,6 +63,19 @@ public record BackupFile(String name, long byteCount, long fingerprint, int chec
     /** Returns the stored name of a file without its last part, which starts with the checksum or is {@code partial}. */
     static String formatStem(String name, long fingerprint) {
         return String.format(Locale.ROOT, "%s.%016x.", name.replace('/', '_'), fingerprint);
+    }
+
+    /** Inverts {@link #getStoredName}, except that a slash stays replaced. Returns null for any other name. */
+    static @Nullable BackupFile parseStoredName(String storedName, long byteCount) {
+        Matcher parts = STORED_NAME.matcher(storedName);
+        return parts.matches()
+                ? new BackupFile(
+                        parts.group(1),
+                        byteCount,
+                        HexFormat.fromHexDigitsToLong(parts.group(2)),
+                        HexFormat.fromHexDigits(parts.group(3)),
+                        parts.group(4) == null ? 0 : Long.parseLong(parts.group(4)))
+                : null;
     }
 
     static BackupFile readFrom(ByteReader in, boolean hasGeneration) {

@@ -37,6 +37,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The backups of one cluster, laid out as in {@code docs/internals/backup.md}. Methods that write need {@link #lockTarget}. */
@@ -245,24 +246,54 @@ public final class BackupTarget {
 
     /** Passes the chunks of the log entries that follow the checkpoint of {@code partition} to {@code consumer}. */
     public void readEntries(BackupCatalog catalog, int partition, Consumer<byte[]> consumer) throws IOException {
-        readChunks(catalog, partition, BackupFile.ENTRIES_NAME, consumer);
-    }
-
-    /** Reads only the manifest of {@code partition}. Returns null if it is of release 0.1.0. */
-    public @Nullable StoredCheckpoint readCheckpoint(BackupCatalog catalog, int partition) throws IOException {
-        var content = new ByteWriter();
-        readChunks(catalog, partition, Manifest.FILE_NAME, content::writeBytes);
-        return Manifest.decodeCheckpoint(
-                content.toByteArray(), "the manifest of backup id=" + catalog.getId(), partition);
-    }
-
-    private void readChunks(BackupCatalog catalog, int partition, String name, Consumer<byte[]> consumer)
-            throws IOException {
         BackupFile file = catalog.filesByPartition().get(partition).stream()
-                .filter(candidate -> candidate.name().equals(name))
+                .filter(candidate -> candidate.name().equals(BackupFile.ENTRIES_NAME))
                 .findFirst()
                 .orElseThrow(() -> new DamagedStoreException(
-                        "backup id=%s lists no %s for partition=%s".formatted(catalog.getId(), name, partition)));
+                        "backup id=%s lists no entries for partition=%s".formatted(catalog.getId(), partition)));
+        readChunks(partition, file, consumer);
+    }
+
+    /** Returns the manifest and the entries of {@code partition}, which are the files that record its erasures. */
+    public static List<BackupFile> listStateFiles(BackupCatalog catalog, int partition) {
+        return catalog.filesByPartition().get(partition).stream()
+                .filter(BackupTarget::isStateFile)
+                .toList();
+    }
+
+    /** The same for every such file that the target has, even if no catalog names it. */
+    public List<BackupFile> listStoredStateFiles(int partition) throws IOException {
+        return listFiles(partition).entrySet().stream()
+                .flatMap(file -> Stream.ofNullable(BackupFile.parseStoredName(file.getKey(), file.getValue())))
+                .filter(BackupTarget::isStateFile)
+                .toList();
+    }
+
+    /** Reads a file of {@link #listStateFiles}. The manifest of release 0.1.0 has no checkpoint. */
+    public void readStateFile(
+            int partition,
+            BackupFile file,
+            Consumer<StoredCheckpoint> checkpointConsumer,
+            Consumer<byte[]> chunkConsumer)
+            throws IOException {
+        if (file.name().equals(BackupFile.ENTRIES_NAME)) {
+            readChunks(partition, file, chunkConsumer);
+            return;
+        }
+        var content = new ByteWriter();
+        readChunks(partition, file, content::writeBytes);
+        StoredCheckpoint checkpoint =
+                Manifest.decodeCheckpoint(content.toByteArray(), formatLocation(partition, file), partition);
+        if (checkpoint != null) {
+            checkpointConsumer.accept(checkpoint);
+        }
+    }
+
+    private static boolean isStateFile(BackupFile file) {
+        return file.name().equals(Manifest.FILE_NAME) || file.name().equals(BackupFile.ENTRIES_NAME);
+    }
+
+    private void readChunks(int partition, BackupFile file, Consumer<byte[]> consumer) throws IOException {
         try (InputStream input = new BufferedInputStream(openFile(partition, file))) {
             ChunkFile.readChunks(input, file.byteCount(), formatLocation(partition, file), consumer);
         }
@@ -277,7 +308,7 @@ public final class BackupTarget {
         return FILES_NAME + "/partition-" + partition + (storedName.isEmpty() ? "" : "/" + storedName);
     }
 
-    String formatLocation(int partition, BackupFile file) {
+    public String formatLocation(int partition, BackupFile file) {
         return store.formatLocation(formatObjectName(partition, file.getStoredName()));
     }
 

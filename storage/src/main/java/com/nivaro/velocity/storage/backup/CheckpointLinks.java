@@ -16,9 +16,8 @@ record CheckpointLinks(StagingDirectory staging, Path directory) implements Auto
      */
     static CheckpointLinks createLinks(BackupTarget target, int partition, List<BackupFile> files) throws IOException {
         var staging = new StagingDirectory();
-        var links = new CheckpointLinks(staging, staging.getPath().resolve("checkpoint"));
+        var links = new CheckpointLinks(staging, staging.getPath());
         try {
-            Files.createDirectory(links.directory);
             Files.createDirectory(links.directory.resolve(V010Migration.DATABASE_NAME));
             for (BackupFile file : files) {
                 Path path =
