@@ -31,6 +31,8 @@ which also bounds a copy by twice what was missed.
 
 ## Finding the records
 
+This is the design of release 0.4.0, which lost records. [Extents](catch-up-proof.md) have replaced it.
+
 Only the first version of an event has the offset of its put. The sender needs a position before which the receiver has everything.
 
 | Records | Position |

@@ -44,6 +44,9 @@ public enum Feature {
 
     /** An operator can erase a primary key, and partitions remove its data from their files. */
     ERASURE(3),
+
+    /** Manifests have checksums of the records, with which a replica proves a catch-up by records. */
+    RECORD_CHECKSUMS(4),
     ;
 
     private final int level;

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.server.storage;
 
 import com.nivaro.velocity.engine.host.FetchRequest;
+import com.nivaro.velocity.processor.LineageAncestry;
 import com.nivaro.velocity.processor.state.CheckpointAncestry;
 import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.NodeAddress;
@@ -80,6 +81,13 @@ public final class CheckpointTransfers {
         }
     }
 
+    /** Call it before each checkpoint of {@code stored}. */
+    void prepareCheckpoint(StoredPartition stored) {
+        if (context.view().isActive(Feature.RECORD_CHECKSUMS)) {
+            stored.store().enableChecksums();
+        }
+    }
+
     /** Counts a received checkpoint that has replaced a store. */
     void recordInstallation(boolean isRepair) {
         repairCount.addAndGet(isRepair ? 1 : 0);
@@ -100,8 +108,9 @@ public final class CheckpointTransfers {
         try {
             var options = new ReceiveOptions(
                     request.minimumIndex(),
-                    // Nothing proves yet that a catch-up by records is complete, so it copies files.
-                    CheckpointAncestry.UNKNOWN,
+                    context.view().isActive(Feature.RECORD_CHECKSUMS)
+                            ? new LineageAncestry(target.schema(), target.partition(), target.partitionCount())
+                            : CheckpointAncestry.UNKNOWN,
                     request.trustsOwnRecords(),
                     sourceNodeId == request.sourceNodeId()
                             ? OptionalLong.empty()

@@ -229,6 +229,7 @@ public final class ReplicaStorage implements PartitionStorage {
     @Override
     public void writeCheckpoint(RecoveryPoint point, CheckpointCut cut, Consumer<Boolean> callback) {
         threads.checkpointPool.execute(() -> {
+            transfers.prepareCheckpoint(stored);
             boolean isDurable = tryRun(Work.CHECKPOINT, () -> stored.store().writeCheckpoint(point, cut));
             if (isDurable) {
                 // The replica has continued without the copy.

@@ -116,6 +116,10 @@ final class RealCheckpointStore implements CheckpointStore {
                 .containsAll(getOpened().store().listFileNames());
     }
 
+    void enableChecksums() {
+        getOpened().store().enableChecksums();
+    }
+
     long getRequestedIndex() {
         return opened == null ? 0 : opened.store().getTransfers().getRequestedIndex();
     }

@@ -13,8 +13,10 @@ import com.nivaro.velocity.processor.apply.EventReplay;
 import com.nivaro.velocity.processor.format.OutboxRecord;
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.format.StoredHistory;
+import com.nivaro.velocity.processor.state.CheckpointAncestry;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.processor.state.ReplicaFlag;
+import com.nivaro.velocity.protocol.upgrade.Feature;
 import com.nivaro.velocity.raft.log.LogEntry;
 import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.log.LogStorage;
@@ -165,6 +167,9 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
     @Override
     public void writeCheckpoint(RecoveryPoint point, CheckpointCut cut, Consumer<Boolean> callback) {
         runUpdate(20 * MILLISECOND + disk.getExtraSyncNanos(), () -> {
+            if (hasRecordChecksums() && files.store instanceof RealCheckpointStore store) {
+                store.enableChecksums();
+            }
             if (drawFailure() || !files.store.tryWriteCheckpoint(point, cut)) {
                 return () -> callback.accept(false);
             }
@@ -191,8 +196,12 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
             long minimumIndex = request.minimumIndex();
             SimulatedNode source = cluster.getNode(sourceNodeId);
             CheckpointStore sourceStore = source.getDisk().getFiles(partition).store;
-            var ancestry = new LineageAncestry(
-                    SimulatedCluster.SCHEMA, partition, cluster.getLayout().getPartitionCount());
+            CheckpointAncestry ancestry = hasRecordChecksums()
+                    ? new LineageAncestry(
+                            SimulatedCluster.SCHEMA,
+                            partition,
+                            cluster.getLayout().getPartitionCount())
+                    : CheckpointAncestry.UNKNOWN;
             var options = new ReceiveOptions(
                     minimumIndex, ancestry, request.trustsOwnRecords() && !files.hasDamagedCheckpoint);
             boolean reachesSource = source.isRunning() && cluster.getNetwork().isConnected(node.getId(), sourceNodeId);
@@ -225,6 +234,10 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
         return Math.max(
                 files.requestedCheckpointIndex,
                 files.store instanceof RealCheckpointStore store ? store.getRequestedIndex() : 0);
+    }
+
+    private boolean hasRecordChecksums() {
+        return shard.getFeatureGate().isActive(Feature.RECORD_CHECKSUMS);
     }
 
     private RestoredCheckpoint restoreState() {

@@ -173,7 +173,12 @@ class CatchUpTest {
         Replica(CheckpointOptions options) throws IOException {
             this.options = options;
             fileSystem = new SimulatedFileSystem(random.split());
+            openStore();
+        }
+
+        private void openStore() throws IOException {
             opened = SimulatedStore.openStore(fileSystem, options, 0, random);
+            opened.store().enableChecksums();
         }
 
         PartitionStore getStore() {
@@ -184,13 +189,13 @@ class CatchUpTest {
             opened.close();
             fileSystem.losePower();
             fileSystem.restartProcess();
-            opened = SimulatedStore.openStore(fileSystem, options, 0, random);
+            openStore();
         }
 
         void loseDisk() throws IOException {
             opened.close();
             fileSystem = new SimulatedFileSystem(random.split());
-            opened = SimulatedStore.openStore(fileSystem, options, 0, random);
+            openStore();
         }
 
         /** The log index of a put is its index in {@link #log} plus 1. */

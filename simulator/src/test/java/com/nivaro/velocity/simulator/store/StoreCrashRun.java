@@ -260,7 +260,10 @@ final class StoreCrashRun implements AutoCloseable {
             while (opened == null) {
                 scheduleFault(0.3);
                 boolean isFaultless = fault == null;
-                runAction("open", () -> opened = SimulatedStore.openStore(fileSystem, options, 0, random));
+                runAction("open", () -> {
+                    opened = SimulatedStore.openStore(fileSystem, options, 0, random);
+                    opened.store().enableChecksums();
+                });
                 assertThat(opened == null && isFaultless)
                         .as("failure of a start without a fault")
                         .isFalse();

@@ -12,7 +12,6 @@ import com.nivaro.velocity.storage.history.segment.TailStart;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +33,9 @@ record CatchUpBase(
         boolean hasOwnRecords,
         long purgedOffset) {
     static final String FILE_NAME = "progress";
-    private static final int FORMAT_VERSION = 1;
+
+    /** Release 0.4.0 wrote version 1, whose records were not proven. */
+    private static final int FORMAT_VERSION = 2;
 
     static CatchUpBase createFromStore(CheckpointSnapshot snapshot, int partition) throws IOException {
         Manifest manifest = Manifest.readFrom(snapshot.directory(), partition);
@@ -102,9 +103,9 @@ record CatchUpBase(
     private static CatchUpBase create(Path directory, Manifest manifest, HistoryState history, boolean isOwnStore) {
         return new CatchUpBase(
                 directory,
-                history,
+                history.withSegments(history.segments().startChecksums(manifest.getIndex())),
                 Objects.requireNonNull(manifest.checkpoint()),
-                new TailStart(manifest.getIndex(), Map.of(), isOwnStore).withEvents(history.segments()),
+                TailStart.findAfter(manifest.getIndex(), manifest.history().segments(), history.segments()),
                 isOwnStore,
                 manifest.purge().purgedOffset());
     }

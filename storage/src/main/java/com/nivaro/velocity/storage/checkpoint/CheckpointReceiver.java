@@ -7,6 +7,7 @@ import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.IoErrorKind;
 import com.nivaro.velocity.storage.file.Pacer;
+import com.nivaro.velocity.storage.history.segment.SegmentTail;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -82,12 +83,16 @@ final class CheckpointReceiver {
                 return false;
             }
             var files = new FileReceiver(partition, incoming, usesBases ? own : null, stream, reserveBytes, pacer);
-            TailOffer tail = base == null ? null : TailOffer.receiveOffer(stream);
+            TailOffer offer = base == null ? null : TailOffer.receiveOffer(stream);
+            SegmentTail tail =
+                    base == null || offer == null ? null : SegmentTail.findTail(offer.segments(), base.start());
             if (base != null
+                    && offer != null
                     && tail != null
-                    && prefersRecords(base, tail, files.countHistoryBytes(offers), options)
-                    && isConfirmed(baseDigest, tail, options.ancestry())) {
-                receiveRecords(base, tail, options.ancestry(), offers, files, stream, pacer);
+                    && tail.countStoredBytes() < files.countHistoryBytes(offers) / MIN_FILE_TO_TAIL_RATIO
+                    && isContinuation(base, offer, options)
+                    && isConfirmed(baseDigest, offer, options.ancestry())) {
+                receiveRecords(base, offer, tail, options.ancestry(), offers, files, stream, pacer);
             } else {
                 RecordReceiver.deleteDirectory(catchUpDirectory, context);
                 files.requestFiles(offers, _ -> true);
@@ -95,6 +100,9 @@ final class CheckpointReceiver {
                     stream.sendBoolean(false);
                 }
                 files.receiveFiles();
+                if (own != null) {
+                    verifySource(stream, pacer);
+                }
             }
             FileVerifier.verifyFiles(incoming.getDirectory(), partition, _ -> false, pacer);
             stream.reportResult(true);
@@ -153,9 +161,21 @@ final class CheckpointReceiver {
         return base != null && isUsable.test(base) ? base : null;
     }
 
-    private static boolean prefersRecords(CatchUpBase base, TailOffer tail, long fileBytes, ReceiveOptions options) {
-        return tail.storedBytes() < fileBytes / MIN_FILE_TO_TAIL_RATIO
-                && tail.checkpoint().point().index() >= base.getIndex()
+    /** Files can have valid pages and still lack a record, so they replace others only once their records are proven. */
+    private void verifySource(TransferStream stream, Pacer pacer) throws IOException {
+        try {
+            Manifest.readFrom(incoming.getDirectory(), partition)
+                    .history()
+                    .verifyRecords(incoming.getDirectory(), pacer);
+        } catch (DamagedStoreException cause) {
+            stream.reportResult(false);
+            incoming.deleteFiles();
+            throw new DamagedSourceException(cause);
+        }
+    }
+
+    private static boolean isContinuation(CatchUpBase base, TailOffer tail, ReceiveOptions options) {
+        return tail.checkpoint().point().index() >= base.getIndex()
                 && options.ancestry()
                         .isContinuation(
                                 base.newest().metadata(), tail.checkpoint().metadata());
@@ -175,7 +195,8 @@ final class CheckpointReceiver {
 
     private void receiveRecords(
             CatchUpBase base,
-            TailOffer tail,
+            TailOffer offer,
+            SegmentTail tail,
             CheckpointAncestry ancestry,
             List<Offer> offers,
             FileReceiver files,
@@ -183,16 +204,17 @@ final class CheckpointReceiver {
             Pacer pacer)
             throws IOException {
         LOGGER.info(
-                "Partition {} keeps its records, and appends {} bytes of the sender's", partition, tail.storedBytes());
+                "Partition {} keeps its records, and appends {} bytes of the sender's",
+                partition,
+                tail.countStoredBytes());
         var records = new RecordReceiver(catchUpDirectory, base, context, stream, pacer);
         try {
-            files.requireSpace(tail.storedBytes());
+            files.requireSpace(tail.countStoredBytes());
             records.adoptBase();
-            files.requestFiles(offers, offer -> !offer.isHistoryFile());
+            files.requestFiles(offers, file -> !file.isHistoryFile());
             stream.sendBoolean(true);
             records.receiveRecords(
-                    tail.checkpoint(),
-                    ancestry.listRetentionMillis(tail.checkpoint().metadata()));
+                    offer, tail, ancestry.listRetentionMillis(offer.checkpoint().metadata()));
             files.receiveFiles();
         } catch (IOException failure) {
             IoErrorKind kind = IoErrorKind.classifyFailure(failure);

@@ -5,6 +5,8 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.storage.file.IoErrorKind;
 import com.nivaro.velocity.storage.file.Pacer;
+import com.nivaro.velocity.storage.history.segment.SegmentScanner;
+import com.nivaro.velocity.storage.history.segment.SegmentState;
 import com.nivaro.velocity.storage.history.segment.SegmentTail;
 import com.nivaro.velocity.storage.history.segment.TailStart;
 import java.io.IOException;
@@ -136,21 +138,27 @@ final class CheckpointSender {
             TransferStream stream, CheckpointSnapshot snapshot, TailStart start, TransferRequest request, Pacer pacer)
             throws IOException {
         Manifest manifest = Manifest.readFrom(snapshot.directory(), partition);
-        try (var tail = new SegmentTail(snapshot.directory(), manifest.history().segments(), start)) {
-            TailOffer offer = request.provesRecords() && manifest.checkpoint() != null && tail.canBeAppended()
-                    ? new TailOffer(
-                            tail.countStoredBytes(), hasHadDigest.test(request.baseDigest()), manifest.checkpoint())
-                    : null;
-            TailOffer.sendOffer(offer, stream);
-            List<TransferFile> requestedFiles = receiveRequestedFiles(stream, snapshot);
-            if (stream.receiveBoolean()) {
-                if (offer == null) {
-                    throw new MalformedDataException("the receiver asks for records that were not offered");
-                }
-                RecordSender.sendRecords(tail, stream, pacer);
+        SegmentState segments = manifest.history().segments();
+        SegmentTail tail = request.provesRecords() ? SegmentTail.findTail(segments, start) : null;
+        TailOffer.sendOffer(
+                tail == null || manifest.checkpoint() == null
+                        ? null
+                        : new TailOffer(
+                                hasHadDigest.test(request.baseDigest()),
+                                manifest.checkpoint(),
+                                segments,
+                                manifest.purge().purgedOffset()),
+                stream);
+        List<TransferFile> requestedFiles = receiveRequestedFiles(stream, snapshot);
+        if (stream.receiveBoolean()) {
+            if (tail == null) {
+                throw new MalformedDataException("the receiver asks for records that were not offered");
             }
-            return requestedFiles;
+            try (var scanner = new SegmentScanner(snapshot.directory(), segments, pacer)) {
+                RecordSender.sendRecords(tail, scanner, stream, pacer);
+            }
         }
+        return requestedFiles;
     }
 
     private static List<TransferFile> receiveRequestedFiles(TransferStream stream, CheckpointSnapshot snapshot)

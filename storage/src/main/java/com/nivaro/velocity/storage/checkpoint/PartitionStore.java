@@ -34,6 +34,7 @@ public final class PartitionStore implements CheckpointContent, AutoCloseable {
     private final StoreVerifier verifier;
     private final StoreTransfers transfers;
     private final StorePurge purge;
+    private volatile boolean startsChecksums;
 
     PartitionStore(int partition, PartitionPaths paths, StoreContext context, boolean wasDamaged) throws IOException {
         this.paths = paths;
@@ -139,6 +140,11 @@ public final class PartitionStore implements CheckpointContent, AutoCloseable {
         });
     }
 
+    /** Gives the records of the following checkpoints their checksums, which needs feature level 4. A store that has some keeps adding them. */
+    public void enableChecksums() {
+        startsChecksums = true;
+    }
+
     /**
      * Adds {@code cut}, which holds the changes since the previous checkpoint, atomically and durably. Does nothing if
      * the store is already at or beyond {@code point}, as it is after a newer checkpoint was received.
@@ -149,6 +155,9 @@ public final class PartitionStore implements CheckpointContent, AutoCloseable {
                 Manifest next =
                         purge.prepareManifest(current.prepareWindows(files.getManifest(), point, cut, writePacer), cut);
                 paths.getDigestFiles(next.storeNumber()).appendTrail(cut.digestTrail());
+                if (startsChecksums) {
+                    current.history().startChecksums(files.getManifest().getIndex());
+                }
                 current.history().setLogIndex(point.index());
                 current.history()
                         .appendRecords(

@@ -4,7 +4,6 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.storage.history.segment.InlineGroups;
-import com.nivaro.velocity.storage.history.segment.SegmentSeries;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.zip.DataFormatException;
@@ -14,28 +13,23 @@ import java.util.zip.Inflater;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive records of one segment, as a transfer sends them.
+ * Consecutive records of one extent, as a transfer sends them.
  *
- * @param logTime that of the last append to the segment
- * @param allowsResumption see {@link SegmentTail.Visitor#allowResumption}
  * @param records {@link InlineGroups}
  */
-record RecordMessage(SegmentSeries series, long logTime, boolean allowsResumption, ByteReader records) {
-    /** A message ends with the block that takes it to this size. */
+record RecordMessage(ByteReader records) {
+    /** A message ends with the group that takes it to this size. */
     static final int TARGET_BYTES = 1 << 20;
 
     /** Far above the texts that one block can refer to. */
     private static final int MAX_BYTES = 64 << 20;
 
-    /** Returns null at the end of the records. */
+    /** Returns null at the end of the extent. */
     static @Nullable RecordMessage receiveMessage(TransferStream stream) throws IOException {
         var in = new ByteReader(stream.receiveMessage());
         if (!in.readBoolean()) {
             return null;
         }
-        SegmentSeries series = SegmentSeries.read(in);
-        long logTime = in.readVarLong();
-        boolean allowsResumption = in.readBoolean();
         boolean isCompressed = in.readBoolean();
         int byteCount = isCompressed ? in.readVarInt() : in.getRemaining();
         if (byteCount > MAX_BYTES) {
@@ -47,7 +41,7 @@ record RecordMessage(SegmentSeries series, long logTime, boolean allowsResumptio
         } else {
             System.arraycopy(in.getArray(), in.getOffset(), records, 0, byteCount);
         }
-        return new RecordMessage(series, logTime, allowsResumption, new ByteReader(records, 0, byteCount));
+        return new RecordMessage(new ByteReader(records, 0, byteCount));
     }
 
     static void sendEnd(TransferStream stream) throws IOException {
@@ -56,8 +50,7 @@ record RecordMessage(SegmentSeries series, long logTime, boolean allowsResumptio
 
     void sendMessage(TransferStream stream, boolean shouldCompress) throws IOException {
         var message = new ByteWriter(TARGET_BYTES).writeBoolean(true);
-        series.write(message);
-        message.writeVarLong(logTime).writeBoolean(allowsResumption).writeBoolean(shouldCompress);
+        message.writeBoolean(shouldCompress);
         if (shouldCompress) {
             message.writeVarLong(records.getRemaining()).writeBytes(deflateRecords());
         } else {

@@ -1,15 +1,20 @@
 package com.nivaro.velocity.storage.checkpoint;
 
 import com.nivaro.velocity.processor.format.RecordExpiry;
+import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.Pacer;
 import com.nivaro.velocity.storage.file.PrivateFiles;
 import com.nivaro.velocity.storage.history.HistoryResources;
 import com.nivaro.velocity.storage.history.HistoryState;
 import com.nivaro.velocity.storage.history.HistoryStore;
+import com.nivaro.velocity.storage.history.segment.Extent;
 import com.nivaro.velocity.storage.history.segment.InlineGroups;
 import com.nivaro.velocity.storage.history.segment.SegmentAppender;
+import com.nivaro.velocity.storage.history.segment.SegmentRange;
+import com.nivaro.velocity.storage.history.segment.SegmentSeries;
 import com.nivaro.velocity.storage.history.segment.SegmentState;
+import com.nivaro.velocity.storage.history.segment.SegmentTail;
 import com.nivaro.velocity.storage.history.segment.TailStart;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,15 +23,14 @@ import java.nio.file.StandardCopyOption;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Appends a sender's records to a {@link CatchUpBase} in a directory of its own, so the replica's store is unchanged. It
- * commits its progress there, from which a later attempt continues with any sender. Confined to one thread.
+ * reads each extent back, and compares it with the sender's checksum. It then commits its progress there, from which a later attempt
+ * continues with any sender. Confined to one thread.
  */
 final class RecordReceiver {
     /** Each step writes one run of the index, and holds its entries in memory. */
@@ -37,10 +41,7 @@ final class RecordReceiver {
     private final TransferStream stream;
     private final Pacer pacer;
     private CatchUpBase base;
-    private TailStart nextStart;
-    private boolean allowsResumption = true;
-    private @Nullable RecordMessage message;
-    private @Nullable IOException streamFailure;
+    private boolean hasExtentEnded;
 
     RecordReceiver(Path directory, CatchUpBase base, StoreContext context, TransferStream stream, Pacer pacer) {
         this.directory = directory;
@@ -48,7 +49,6 @@ final class RecordReceiver {
         this.context = context;
         this.stream = stream;
         this.pacer = pacer;
-        nextStart = base.start();
     }
 
     /**
@@ -58,7 +58,7 @@ final class RecordReceiver {
     void adoptBase() throws IOException {
         SegmentState segments = base.history().segments().dropOutbox();
         if (base.directory().equals(directory)) {
-            commitProgress(base.history().withSegments(segments), base.newest());
+            commitProgress(base.history().withSegments(segments), base.newest(), base.start(), base.purgedOffset());
             return;
         }
         deleteDirectory(directory, context);
@@ -82,32 +82,26 @@ final class RecordReceiver {
                 new TransferFile(file.getKey(), file.getValue()).copyContent(source, target, pacer);
             }
         }
-        commitProgress(history, base.newest());
+        commitProgress(history, base.newest(), base.start(), base.purgedOffset());
     }
 
     /**
-     * Appends the records of the sender's {@code checkpoint}, and keeps those that have arrived if the stream fails.
+     * Appends the records of {@code tail}, and keeps the extents that have arrived if the stream fails.
      *
      * @param retentionMillisByStream limits the time that one segment spans
+     * @throws DamagedStoreException if the stored records are not those that were put. Either end can be the cause.
      */
-    void receiveRecords(StoredCheckpoint checkpoint, List<Long> retentionMillisByStream) throws IOException {
+    void receiveRecords(TailOffer offer, SegmentTail tail, List<Long> retentionMillisByStream) throws IOException {
         List<RecordExpiry.Stream> streams = retentionMillisByStream.stream()
                 .map(retentionMillis -> new RecordExpiry.Stream(retentionMillis, Long.MIN_VALUE))
                 .toList();
         // These resources have no budget for filters, which no lookup would use.
         try (var resources = new HistoryResources(context.options().history(), pacer, pacer, context.random());
                 var history = new HistoryStore(directory, base.history(), resources)) {
-            history.setLogIndex(checkpoint.point().index());
-            for (receiveMessage(); message != null; ) {
-                var expiry = new RecordExpiry(message.logTime(), Long.MIN_VALUE, Long.MIN_VALUE, streams);
-                history.appendRecords(
-                        appender -> appendStep(appender, checkpoint),
-                        expiry,
-                        state -> commitProgress(state, checkpoint));
+            for (Map.Entry<SegmentSeries, List<SegmentRange>> entry :
+                    tail.rangesBySeries().entrySet()) {
+                receiveSeries(entry.getKey(), entry.getValue(), offer, streams, history);
             }
-        }
-        if (streamFailure != null) {
-            throw streamFailure;
         }
     }
 
@@ -136,42 +130,75 @@ final class RecordReceiver {
         }
     }
 
-    private void appendStep(SegmentAppender appender, StoredCheckpoint checkpoint) throws IOException {
-        RecordMessage first = Objects.requireNonNull(message);
-        int recordCount = 0;
-        while (message != null
-                && message.series().equals(first.series())
-                && message.logTime() == first.logTime()
-                && recordCount < STEP_RECORD_COUNT) {
-            recordCount += InlineGroups.appendRecords(message.records(), appender);
-            allowsResumption = message.allowsResumption();
-            receiveMessage();
-        }
-        if (allowsResumption) {
-            nextStart =
-                    nextStart.advanceSeries(first.series(), checkpoint.point().index());
+    /**
+     * Progress is committed only where the series has the newest version of each key. A reclaimed key state moves to a later extent,
+     * so for other records than events that is only at the end.
+     */
+    private void receiveSeries(
+            SegmentSeries series,
+            List<SegmentRange> ranges,
+            TailOffer offer,
+            List<RecordExpiry.Stream> streams,
+            HistoryStore history)
+            throws IOException {
+        var filter = new RepeatedEventFilter(
+                series.hasEvents() ? base.history().segments().endOffsets().getOrDefault(series.streamId(), 0L) : 0);
+        long purgedOffset = Math.min(base.purgedOffset(), offer.purgedOffset());
+        for (int index = 0; index < ranges.size(); index++) {
+            Extent extent = ranges.get(index).extent();
+            receiveExtent(ranges.get(index), filter, streams, history);
+            boolean isLast = index == ranges.size() - 1;
+            if (isLast || (series.hasEvents() && extent.endsAtCheckpoint())) {
+                long position = isLast ? offer.checkpoint().point().index() : extent.lastLogIndex();
+                commitProgress(
+                        history.getState(),
+                        offer.checkpoint(),
+                        base.start().advanceSeries(series, position),
+                        purgedOffset);
+            }
         }
     }
 
-    private void receiveMessage() {
-        try {
-            message = RecordMessage.receiveMessage(stream);
-        } catch (IOException failure) {
-            message = null;
-            streamFailure = failure;
+    private void receiveExtent(
+            SegmentRange range, RepeatedEventFilter filter, List<RecordExpiry.Stream> streams, HistoryStore history)
+            throws IOException {
+        Extent extent = range.extent();
+        var expiry = new RecordExpiry(range.segment().appendedTime(), Long.MIN_VALUE, Long.MIN_VALUE, streams);
+        history.setLogIndex(extent.lastLogIndex());
+        long checksum = 0;
+        for (hasExtentEnded = false; !hasExtentEnded; ) {
+            HistoryState previous = history.getState();
+            history.appendRecords(appender -> appendStep(appender, extent, filter), expiry, _ -> {});
+            checksum += history.verifyAppend(previous) + filter.takeSkippedChecksum();
+        }
+        if (checksum != extent.checksum()) {
+            throw new DamagedStoreException(
+                    "the stored copy of the sender's %s from page=%s has checksum=%s, but the records that were put have %s"
+                            .formatted(
+                                    range.segment().file().getName(), extent.firstPage(), checksum, extent.checksum()));
         }
     }
 
-    private void commitProgress(HistoryState history, StoredCheckpoint newest) throws IOException {
-        base = new CatchUpBase(
-                directory,
-                history,
-                newest,
-                nextStart.withEvents(history.segments()),
-                base.hasOwnRecords(),
-                base.purgedOffset());
-        if (allowsResumption) {
-            base.writeProgress(pacer);
+    private void appendStep(SegmentAppender appender, Extent extent, RepeatedEventFilter filter) throws IOException {
+        for (int rowCount = 0; rowCount < STEP_RECORD_COUNT && !hasExtentEnded; ) {
+            RecordMessage message = RecordMessage.receiveMessage(stream);
+            if (message == null) {
+                hasExtentEnded = true;
+            } else {
+                rowCount += InlineGroups.visitRecords(
+                        message.records(),
+                        (role, array, keyLength, valueLength) ->
+                                filter.appendRecord(appender, role, array, keyLength, valueLength));
+            }
         }
+        if (!hasExtentEnded || !extent.endsAtCheckpoint()) {
+            appender.markIncomplete();
+        }
+    }
+
+    private void commitProgress(HistoryState history, StoredCheckpoint newest, TailStart start, long purgedOffset)
+            throws IOException {
+        base = new CatchUpBase(directory, history, newest, start, base.hasOwnRecords(), purgedOffset);
+        base.writeProgress(pacer);
     }
 }

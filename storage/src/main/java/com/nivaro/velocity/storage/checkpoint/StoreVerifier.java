@@ -19,10 +19,10 @@ public final class StoreVerifier {
         this.damageRecord = damageRecord;
     }
 
-    /** Reads every file in full, without pacing, and records any damage. */
+    /** Reads every file in full and decodes its records, without pacing, and records any damage. */
     public void verifyChecksums() throws IOException {
         try {
-            verifyFiles(new Pacer(Long.MAX_VALUE));
+            verifyFiles(new Pacer(Long.MAX_VALUE), true);
         } catch (DamagedStoreException damage) {
             damageRecord.recordDamage(damage);
             throw damage;
@@ -36,6 +36,10 @@ public final class StoreVerifier {
      * @throws DamagedStoreException if a file is missing, unreadable or fails a checksum
      */
     public void verifyFiles(Pacer pacer) throws IOException {
+        verifyFiles(pacer, false);
+    }
+
+    private void verifyFiles(Pacer pacer, boolean verifiesRecords) throws IOException {
         CheckpointSnapshot snapshot = snapshots.createSnapshot(0);
         if (snapshot == null) {
             return;
@@ -43,6 +47,11 @@ public final class StoreVerifier {
         try {
             FileVerifier.verifyChunks(paths.root().resolve(Manifest.FILE_NAME), pacer);
             FileVerifier.verifyFiles(snapshot.directory(), files.getManifest().partition(), _ -> true, pacer);
+            if (verifiesRecords) {
+                Manifest.readFrom(snapshot.directory(), files.getManifest().partition())
+                        .history()
+                        .verifyRecords(snapshot.directory(), pacer);
+            }
         } catch (IOException failure) {
             throw IoErrorKind.translateFailure(snapshot.directory(), failure);
         } finally {

@@ -7,6 +7,7 @@ import com.nivaro.velocity.storage.history.index.Fingerprinter;
 import com.nivaro.velocity.storage.history.index.IndexState;
 import com.nivaro.velocity.storage.history.index.RunIndex;
 import com.nivaro.velocity.storage.history.segment.Segment;
+import com.nivaro.velocity.storage.history.segment.SegmentScanner;
 import com.nivaro.velocity.storage.history.segment.SegmentState;
 import com.nivaro.velocity.storage.history.segment.SegmentStore;
 import com.nivaro.velocity.storage.history.segment.dictionary.DictionaryState;
@@ -69,5 +70,12 @@ public record HistoryState(SegmentState segments, IndexState index, long stateRe
     public void verifyFiles(Path directory, Predicate<String> fileNames, Pacer pacer) throws IOException {
         SegmentStore.verifyFiles(directory, segments, fileNames, pacer);
         RunIndex.verifyFiles(directory, index, fileNames, pacer);
+    }
+
+    /** See {@link SegmentScanner#verifyChecksums}. */
+    public void verifyRecords(Path directory, Pacer pacer) throws IOException {
+        try (var scanner = new SegmentScanner(directory, segments, pacer)) {
+            scanner.verifyChecksums();
+        }
     }
 }

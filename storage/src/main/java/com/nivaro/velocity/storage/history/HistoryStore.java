@@ -211,6 +211,16 @@ public final class HistoryStore implements AutoCloseable {
         segments.setLogIndex(index);
     }
 
+    /** See {@link SegmentStore#startChecksums}. */
+    public void startChecksums(long checkpointIndex) {
+        segments.startChecksums(checkpointIndex);
+    }
+
+    /** See {@link SegmentStore#verifyAppend}. */
+    public long verifyAppend(HistoryState previous) throws IOException {
+        return segments.verifyAppend(previous.segments(), resources.appendPacer);
+    }
+
     /** Adds the records of a checkpoint, and drops the segments that have expired. */
     public void appendRecords(RecordGeneration records, RecordExpiry expiry, Committer committer) throws IOException {
         appendRecords(appender -> addGeneration(records, appender), expiry, committer);

@@ -44,11 +44,18 @@ final class StoreFixture implements AutoCloseable {
 
     private final Path directory;
     private final int recordCount;
+    private final boolean hasChecksums;
     private long filterBudgetBytes = 1 << 30;
     private CheckpointStorage storage;
     PartitionStore store;
 
     StoreFixture(Path directory, int recordCount) throws IOException {
+        this(directory, recordCount, true);
+    }
+
+    /** Without {@code hasChecksums}, the store is one below feature level 4. */
+    StoreFixture(Path directory, int recordCount, boolean hasChecksums) throws IOException {
+        this.hasChecksums = hasChecksums;
         this.directory = directory;
         this.recordCount = recordCount;
         reopenStore();
@@ -102,6 +109,9 @@ final class StoreFixture implements AutoCloseable {
         storage = new CheckpointStorage(directory, OPTIONS);
         storage.getFilterCache().setBudgetBytes(filterBudgetBytes);
         store = storage.openPartition(0);
+        if (hasChecksums) {
+            store.enableChecksums();
+        }
     }
 
     void loadFilters(long budgetBytes) throws IOException {

@@ -18,6 +18,12 @@ final class TestRecords {
         return RecordKeys.createEventKey(streamId, identity.getArray(), 0, identity.getSize());
     }
 
+    static byte[] packText(String text) {
+        var writer = new ByteWriter();
+        PackedText.write(writer, text);
+        return writer.toByteArray();
+    }
+
     static String getCardName(String eventId) {
         return "card-" + eventId.hashCode() % 1000;
     }

@@ -21,36 +21,36 @@ public final class InlineGroups {
     private final ByteWriter output;
     private boolean hasFirstVersions;
 
-    InlineGroups(ByteWriter output) {
+    public InlineGroups(ByteWriter output) {
         this.output = output;
     }
 
-    /** Returns the number of records. The array of {@code groups} must have {@link #PADDING_BYTES} after them. */
-    public static int appendRecords(ByteReader groups, SegmentAppender appender) throws IOException {
+    /** Returns the number of rows. The array of {@code groups} must have {@link #PADDING_BYTES} after them. */
+    public static int visitRecords(ByteReader groups, SegmentScanner.Visitor visitor) throws IOException {
         var record = new ByteWriter();
-        int recordCount = 0;
+        int rowCount = 0;
         while (groups.hasRemaining()) {
             boolean isFirstVersion = groups.readBoolean();
             int length = groups.readVarInt();
             var content = new ByteReader(groups.getArray(), groups.skipBytes(length), length);
             for (GroupDecoder decoder : GroupDecoder.openGroups(content, StoreContext.NO_TEXTS)) {
-                for (int row = 0; row < decoder.getRowCount(); row++) {
-                    for (int index = 0; index < (decoder.hasFeedRecord(row) ? 2 : 1); index++, recordCount++) {
-                        record.clear();
-                        decoder.writeKey(row, index > 0, record);
-                        int keyLength = record.getSize();
-                        decoder.writeValue(row, index > 0, record);
-                        appender.addCopiedRecord(
-                                isFirstVersion, record.getArray(), keyLength, record.getSize() - keyLength);
-                    }
-                }
+                SegmentScanner.visitRows(decoder, isFirstVersion, record, visitor);
+                rowCount += decoder.getRowCount();
             }
         }
-        return recordCount;
+        return rowCount;
     }
 
     /** {@code array} starts with the key, directly followed by the value. */
-    void addRecord(boolean isFirstVersion, byte[] array, int keyLength, int valueLength) {
+    public void addRecord(SegmentScanner.RecordRole role, byte[] array, int keyLength, int valueLength) {
+        if (role == SegmentScanner.RecordRole.FEED_RECORD) {
+            addFeedRecord(array, keyLength, valueLength);
+        } else {
+            addRecord(role == SegmentScanner.RecordRole.FIRST_VERSION, array, keyLength, valueLength);
+        }
+    }
+
+    private void addRecord(boolean isFirstVersion, byte[] array, int keyLength, int valueLength) {
         if (isFirstVersion != hasFirstVersions || batch.getBuffer().isFull()) {
             endGroup();
             hasFirstVersions = isFirstVersion;
@@ -62,13 +62,13 @@ public final class InlineGroups {
     }
 
     /** Adds the feed record of the last record. */
-    void addFeedRecord(byte[] array, int keyLength, int valueLength) {
+    private void addFeedRecord(byte[] array, int keyLength, int valueLength) {
         if (!parser.tryAddFeedRecord(batch, array, 0, keyLength, array, keyLength, valueLength)) {
-            addRecord(hasFirstVersions, array, keyLength, valueLength);
+            addRecord(false, array, keyLength, valueLength);
         }
     }
 
-    void endGroup() {
+    public void endGroup() {
         if (batch.getBuffer().getRowCount() > 0) {
             batch.encodeTexts(null);
             group.clear();

@@ -32,7 +32,8 @@ public record Segment(
         long endOffset,
         long dictionaryId,
         int firstBlockNumber,
-        int linkedPageCount) {
+        int linkedPageCount,
+        Extents extents) {
     public static final long UNKNOWN_TIME = 0;
 
     static final String FILE_PREFIX = "segment";
@@ -43,7 +44,7 @@ public record Segment(
     /** In place of the {@code bool} that tells whether it is sealed, from feature level 3. */
     private static final int SEALED_WITH_LINKS = 2;
 
-    static Segment read(ByteReader reader) {
+    static Segment read(ByteReader reader, boolean hasExtents) {
         BlockFile file = BlockFile.read(FILE_PREFIX, reader);
         SegmentKind kind = reader.readEnum(SegmentKind.class);
         int streamId = reader.readVarInt();
@@ -64,7 +65,8 @@ public record Segment(
                 reader.readVarLong(),
                 reader.readCounter(),
                 reader.readVarInt(),
-                form == SEALED_WITH_LINKS ? reader.readVarInt() : 0);
+                form == SEALED_WITH_LINKS ? reader.readVarInt() : 0,
+                hasExtents ? Extents.read(reader) : Extents.NONE);
     }
 
     public long id() {
@@ -103,14 +105,15 @@ public record Segment(
                 endOffset,
                 dictionaryId,
                 firstBlockNumber,
-                linkedPageCount);
+                linkedPageCount,
+                extents);
     }
 
     public long byteCount() {
         return file.getCommittedBytes() + file.tail().length;
     }
 
-    void write(ByteWriter writer) {
+    void write(ByteWriter writer, boolean hasExtents) {
         file.write(writer);
         writer.writeEnum(kind)
                 .writeVarLong(streamId)
@@ -123,6 +126,9 @@ public record Segment(
                 .writeVarLong(firstBlockNumber);
         if (linkedPageCount > 0) {
             writer.writeVarLong(linkedPageCount);
+        }
+        if (hasExtents) {
+            extents.write(writer);
         }
     }
 
@@ -148,7 +154,26 @@ public record Segment(
                 endOffset,
                 dictionaryId,
                 firstBlockNumber,
-                linkedPageCount);
+                linkedPageCount,
+                extents);
+    }
+
+    Segment withExtents(Extents newExtents) {
+        return new Segment(
+                file,
+                kind,
+                streamId,
+                isSealed,
+                recordCount,
+                highestTime,
+                createdTime,
+                appendedTime,
+                startOffset,
+                endOffset,
+                dictionaryId,
+                firstBlockNumber,
+                linkedPageCount,
+                newExtents);
     }
 
     Segment withRewrittenFile(BlockFile newFile, long newRecordCount, boolean keepsDictionary) {
@@ -165,11 +190,12 @@ public record Segment(
                 endOffset,
                 keepsDictionary ? dictionaryId : NO_DICTIONARY,
                 pageCount(),
-                0);
+                0,
+                extents.dropChecksums());
     }
 
     /** The new file keeps the dictionary, and all rows of each key that it has, so links stay valid. */
-    Segment withPurgedFile(BlockFile newFile, long newRecordCount) {
+    Segment withPurgedFile(BlockFile newFile, long newRecordCount, Extents newExtents) {
         if (!hasLinks()) {
             return withRewrittenFile(newFile, newRecordCount, true);
         }
@@ -186,7 +212,8 @@ public record Segment(
                 endOffset,
                 dictionaryId,
                 firstBlockNumber,
-                pageCount());
+                pageCount(),
+                newExtents);
     }
 
     Segment withRecords(long addedCount, long addedTime, long logTime, long newEndOffset) {
@@ -203,6 +230,7 @@ public record Segment(
                 newEndOffset,
                 dictionaryId,
                 firstBlockNumber,
-                linkedPageCount);
+                linkedPageCount,
+                extents);
     }
 }

@@ -25,6 +25,7 @@ public final class SegmentAppender implements Closeable {
     private @Nullable SegmentWriter lastWriter;
     private boolean isComplete;
     private boolean acceptsFirstVersions = true;
+    private boolean endsAtCheckpoint = true;
 
     /** {@code completion} receives the prepared state, or null if the append has been abandoned. */
     SegmentAppender(
@@ -52,6 +53,9 @@ public final class SegmentAppender implements Closeable {
                     .formatted(keyLength, valueLength, isComplete));
         }
         long fingerprint = sink.computeFingerprint(key, keyOffset, keyLength);
+        long hash = draft.hasChecksums()
+                ? Extent.hashRecord(key, keyOffset, keyLength, value, valueOffset, valueLength)
+                : 0;
         int header = readKeyHeader(key, keyOffset, keyLength);
         int streamId = header >>> RecordLayout.KIND_BITS;
         int kind = header & RecordLayout.KIND_MASK;
@@ -59,6 +63,7 @@ public final class SegmentAppender implements Closeable {
                 && lastWriter != null
                 && lastWriter.tryAddFeedRecord(
                         fingerprint, key, keyOffset, keyLength, value, valueOffset, valueLength)) {
+            lastWriter.addHash(hash);
             return;
         }
         SegmentWriter writer = switch (kind) {
@@ -69,6 +74,7 @@ public final class SegmentAppender implements Closeable {
             default -> getWriter(SegmentKind.PERMANENT, 0);
         };
         writer.addRecord(fingerprint, acceptsFirstVersions, key, keyOffset, keyLength, value, valueOffset, valueLength);
+        writer.addHash(hash);
         lastWriter = writer;
     }
 
@@ -89,6 +95,11 @@ public final class SegmentAppender implements Closeable {
         addRecord(array, 0, keyLength, array, keyLength, valueLength);
     }
 
+    /** Declares that further records up to the log index of this append may follow in another. */
+    public void markIncomplete() {
+        endsAtCheckpoint = false;
+    }
+
     /** Writes the remaining rows, syncs the files and their directory, and returns the state for the manifest. */
     public SegmentState prepare() throws IOException {
         if (isComplete) {
@@ -96,6 +107,9 @@ public final class SegmentAppender implements Closeable {
         }
         for (SegmentWriter writer : writers) {
             writer.writeRows();
+            if (endsAtCheckpoint) {
+                writer.markCheckpoint();
+            }
         }
         SegmentState state = draft.finishFiles();
         isComplete = true;

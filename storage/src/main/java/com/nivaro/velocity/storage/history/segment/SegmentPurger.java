@@ -45,6 +45,10 @@ public final class SegmentPurger {
     private final ByteWriter scratch = new ByteWriter();
     private final ByteWriter groups = new ByteWriter();
     private long deletedCount;
+    private Extents extents = Extents.NONE;
+
+    /** The hashes of the replacements in the current item, less those of its erased records. */
+    private long checksumDifference;
 
     SegmentPurger(
             StoreContext context,
@@ -77,6 +81,7 @@ public final class SegmentPurger {
                 return source;
             }
             deletedCount = 0;
+            extents = source.extents();
             context.spareFiles()
                     .supplyFile(
                             context.directory().resolve(target.getName()),
@@ -86,7 +91,7 @@ public final class SegmentPurger {
                     copyBlock(source, block, texts, writer);
                     return true;
                 });
-                return source.withPurgedFile(writer.finishFile(true), source.recordCount() - deletedCount);
+                return source.withPurgedFile(writer.finishFile(true), source.recordCount() - deletedCount, extents);
             }
         }
     }
@@ -116,6 +121,7 @@ public final class SegmentPurger {
         var items = new ByteWriter();
         for (PackedBlocks.Item item : PackedBlocks.listItems(source, block)) {
             groups.clear();
+            checksumDifference = 0;
             for (ByteReader content = item.groups(); content.hasRemaining(); ) {
                 int start = content.getOffset();
                 GroupDecoder group = GroupDecoder.openGroup(content, texts);
@@ -127,6 +133,7 @@ public final class SegmentPurger {
                     filterGroup(group, erasedRows);
                 }
             }
+            extents = extents.adjustChecksum(item.pageIndex(), checksumDifference);
             PackedBlocks.writeItem(item.pageIndex(), groups, items);
         }
         PackedBlocks.appendItems(writer, block.sortKey(), items);
@@ -137,6 +144,13 @@ public final class SegmentPurger {
         var copier = new GroupCopier(group);
         for (int row = 0; row < group.getRowCount(); row++) {
             if (erasedRows.get(row)) {
+                SegmentScanner.visitRow(
+                        group,
+                        row,
+                        SegmentScanner.RecordRole.OTHER,
+                        scratch,
+                        (_, array, keyLength, valueLength) ->
+                                checksumDifference -= Extent.hashRecord(array, keyLength, valueLength));
                 deletedCount += tryReplaceOutcome(group, row) ? 0 : group.hasFeedRecord(row) ? 2 : 1;
             } else {
                 copier.copyRow(row);
@@ -171,6 +185,7 @@ public final class SegmentPurger {
     }
 
     private void addReplacement(byte[] key, byte[] value) {
+        checksumDifference += Extent.hashRecord(key, 0, key.length, value, 0, value.length);
         if (replacements.getBuffer().isFull()) {
             writeReplacements();
         }

@@ -26,10 +26,18 @@ import org.jspecify.annotations.Nullable;
  * @param endOffsets the log offset after each stream's newest event, even if its segment has been dropped
  */
 public record SegmentState(
-        long nextFileId, List<Segment> segments, List<DictionaryState> dictionaries, Map<Integer, Long> endOffsets) {
-    public static final SegmentState EMPTY = new SegmentState(1, List.of(), List.of(), Map.of());
+        long nextFileId,
+        List<Segment> segments,
+        List<DictionaryState> dictionaries,
+        Map<Integer, Long> endOffsets,
+        Completeness completeness) {
+    public static final SegmentState EMPTY =
+            new SegmentState(1, List.of(), List.of(), Map.of(), Completeness.UNCHECKED);
 
     private static final int VERSION = 1;
+
+    /** From feature level 4, with the {@link Completeness} and the {@link Extents}. */
+    private static final int CHECKSUM_VERSION = 2;
 
     public SegmentState {
         segments = List.copyOf(segments);
@@ -40,29 +48,58 @@ public record SegmentState(
     /** Throws {@link MalformedDataException} for invalid bytes. */
     public static SegmentState read(ByteReader reader) {
         int version = reader.readByte();
-        if (version != VERSION) {
-            throw new MalformedDataException("the segments have format version=%s, but this release reads version=%s"
-                    .formatted(version, VERSION));
+        if (version != VERSION && version != CHECKSUM_VERSION) {
+            throw new MalformedDataException("the segments have format version=%s, but this release reads %s to %s"
+                    .formatted(version, VERSION, CHECKSUM_VERSION));
         }
+        Completeness completeness = version == VERSION ? Completeness.UNCHECKED : reader.readEnum(Completeness.class);
         long nextFileId = reader.readCounter();
-        List<Segment> segments = reader.readList(Segment::read);
+        List<Segment> segments = reader.readList(_ -> Segment.read(reader, completeness != Completeness.UNCHECKED));
         List<DictionaryState> dictionaries = reader.readList(DictionaryState::read);
         Map<Integer, Long> endOffsets = new HashMap<>();
         for (int count = reader.readCount(); count > 0; count--) {
             endOffsets.put(reader.readVarInt(), reader.readVarLong());
         }
-        SegmentState state = new SegmentState(nextFileId, segments, dictionaries, endOffsets);
+        SegmentState state = new SegmentState(nextFileId, segments, dictionaries, endOffsets, completeness);
         state.requireConsistency();
         return state;
     }
 
     public void write(ByteWriter writer) {
-        writer.writeByte(VERSION)
-                .writeVarLong(nextFileId)
-                .writeList(segments, Segment::write)
+        if (hasChecksums()) {
+            writer.writeByte(CHECKSUM_VERSION).writeEnum(completeness);
+        } else {
+            writer.writeByte(VERSION);
+        }
+        writer.writeVarLong(nextFileId)
+                .writeList(segments, (segment, _) -> segment.write(writer, hasChecksums()))
                 .writeList(dictionaries, DictionaryState::write)
                 .writeVarLong(endOffsets.size());
         endOffsets.forEach((streamId, offset) -> writer.writeVarLong(streamId).writeVarLong(offset));
+    }
+
+    public boolean hasChecksums() {
+        return completeness != Completeness.UNCHECKED;
+    }
+
+    /**
+     * Returns this state, in which later appends have checksums.
+     *
+     * @param logIndex that of the checkpoint that the records are from, or -1 if there is none
+     */
+    public SegmentState startChecksums(long logIndex) {
+        if (hasChecksums()) {
+            return this;
+        }
+        List<Segment> described = segments.stream()
+                .map(segment -> segment.withExtents(Extents.createUnchecked(Math.max(0, logIndex))))
+                .toList();
+        return new SegmentState(
+                nextFileId,
+                described,
+                dictionaries,
+                endOffsets,
+                logIndex < 0 ? Completeness.PROVEN : Completeness.CHECKSUMMED);
     }
 
     public @Nullable Segment findSegment(long id) {
@@ -99,7 +136,7 @@ public record SegmentState(
                         segment.file(),
                         segment.isSealed() || fileNames.contains(segment.file().getName())))
                 .toList();
-        return new SegmentState(nextFileId, sealed, dictionaries, endOffsets);
+        return new SegmentState(nextFileId, sealed, dictionaries, endOffsets, completeness);
     }
 
     /** Returns this state without the spilled deltas, which only its own checkpoint can find. */
@@ -107,12 +144,12 @@ public record SegmentState(
         List<Segment> kept = segments.stream()
                 .filter(segment -> segment.kind() != SegmentKind.OUTBOX)
                 .toList();
-        return new SegmentState(nextFileId, kept, dictionaries, endOffsets);
+        return new SegmentState(nextFileId, kept, dictionaries, endOffsets, completeness);
     }
 
     /** Returns this state with the end offsets of {@code other}, which has at least the same events. */
     public SegmentState withEndOffsets(SegmentState other) {
-        return new SegmentState(nextFileId, segments, dictionaries, other.endOffsets);
+        return new SegmentState(nextFileId, segments, dictionaries, other.endOffsets, completeness);
     }
 
     /** Returns this state without the events of each stream from the first segment whose file fails {@code isPresent}. */
@@ -139,7 +176,7 @@ public record SegmentState(
                 .map(dictionary ->
                         cutDictionaryIds.contains(dictionary.getId()) ? dictionary.withoutHeads() : dictionary)
                 .toList();
-        return new SegmentState(nextFileId, keptSegments, keptDictionaries, keptEndOffsets);
+        return new SegmentState(nextFileId, keptSegments, keptDictionaries, keptEndOffsets, completeness);
     }
 
     List<BlockFile> listBlockFiles() {
@@ -166,9 +203,11 @@ public record SegmentState(
                     || (segment.linkedPageCount() > 0
                             && (!segment.isRewritten() || (segment.kind() == SegmentKind.EVENTS && !hasDictionary)))
                     || segment.file().pageCount() >= 1 << BlockAddress.PAGE_BITS
-                    || segment.getEndBlockNumber() < 0) {
+                    || segment.getEndBlockNumber() < 0
+                    || hasChecksums() == segment.extents().list().isEmpty()) {
                 throw new MalformedDataException(
-                        "the segment with id=%s has an invalid id, size or dictionary".formatted(segment.id()));
+                        "the segment with id=%s has an invalid id, size, dictionary or list of extents"
+                                .formatted(segment.id()));
             }
             previousId = segment.id();
         }

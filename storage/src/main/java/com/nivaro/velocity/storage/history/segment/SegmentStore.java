@@ -79,11 +79,36 @@ public final class SegmentStore implements Closeable {
     }
 
     /**
-     * Sets a log index after which no record of the store or of the following appends was put. It is the sort key of their
-     * blocks without events, for {@link SegmentTail}. Release 0.3.0 wrote the key 0.
+     * Sets a log index after which no record of the following appends was put. It goes to their {@link Extent}s, and is the sort key of their
+     * blocks without events, which only release 0.4.0 reads.
      */
     public void setLogIndex(long index) {
         logIndex = index;
+    }
+
+    /** Makes the next prepared state one of {@link SegmentState#startChecksums}. */
+    public void startChecksums(long checkpointIndex) {
+        prepared = prepared.startChecksums(checkpointIndex);
+    }
+
+    /**
+     * Reads back what has been appended since {@code previous} was published, and returns the sum of the hashes of those records.
+     * Only one append may lie between.
+     *
+     * @throws DamagedStoreException if the files have other records than were appended
+     */
+    public long verifyAppend(SegmentState previous, Pacer pacer) throws IOException {
+        var scanner = new SegmentScanner(context, published, pacer);
+        long checksum = 0;
+        for (Segment segment : published.segments()) {
+            Segment earlier = previous.findSegment(segment.id());
+            if (earlier == null || !earlier.extents().equals(segment.extents())) {
+                scanner.verifyChecksum(SegmentRange.listRanges(segment).getLast());
+                checksum += segment.extents().sumChecksums()
+                        - (earlier == null ? 0 : earlier.extents().sumChecksums());
+            }
+        }
+        return checksum;
     }
 
     /** {@code logTime} is that of the checkpoint. */

@@ -37,6 +37,9 @@ final class SegmentWriter {
     private long highestTime;
     private boolean isLastRowPlain;
 
+    /** Of the buffered records. */
+    private long checksum;
+
     SegmentWriter(SegmentKind kind, int streamId, StateDraft draft, IndexEntrySink sink, long logTime, long logIndex) {
         this.kind = kind;
         this.streamId = streamId;
@@ -135,6 +138,15 @@ final class SegmentWriter {
         return isAdded;
     }
 
+    /** Adds the {@link Extent#hashRecord} of the record that has just been added. */
+    void addHash(long hash) {
+        checksum += hash;
+    }
+
+    void markCheckpoint() {
+        draft.markCheckpoint(kind, streamId, logIndex);
+    }
+
     void writeRows() throws IOException {
         leadingRows.flushPlainRows();
         int recordCount = leadingRows.getRecordCount() + otherRows.getRecordCount();
@@ -149,7 +161,10 @@ final class SegmentWriter {
         sortKey = leadingRows.writeRows(segment, writer, dictionary, sortKey, sink);
         otherRows.writeRows(segment, writer, dictionary, sortKey, sink);
         long writtenOffset = kind == SegmentKind.EVENTS ? sortKey : 0;
-        draft.updateSegment(segment.withRecords(recordCount, highestTime, logTime, writtenOffset));
+        Segment next = segment.withRecords(recordCount, highestTime, logTime, writtenOffset);
+        draft.updateSegment(
+                draft.hasChecksums() ? next.withExtents(next.extents().addRecords(checksum, logIndex, false)) : next);
+        checksum = 0;
         laterVersionFilter.clear();
         highestTime = 0;
     }

@@ -10,6 +10,7 @@ import com.nivaro.velocity.storage.history.segment.dictionary.DictionaryState;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -39,6 +40,11 @@ final class StateDraft implements Closeable {
     private final NavigableMap<Long, DictionaryState> dictionaries = new TreeMap<>();
     private final Map<Integer, Long> endOffsets;
     private final Map<Long, BlockWriter> writersBySegment = new HashMap<>();
+    private final Completeness completeness;
+
+    /** The segments for which this draft has chosen the extent of their new rows. */
+    private final Set<Long> extendedSegmentIds = new HashSet<>();
+
     private long nextFileId;
 
     StateDraft(StoreContext context, SegmentState state, Pacer pacer) {
@@ -48,6 +54,19 @@ final class StateDraft implements Closeable {
         state.dictionaries().forEach(this::putDictionary);
         endOffsets = new HashMap<>(state.endOffsets());
         nextFileId = state.nextFileId();
+        completeness = state.completeness();
+    }
+
+    boolean hasChecksums() {
+        return completeness != Completeness.UNCHECKED;
+    }
+
+    /** Records that the newest segment of a series, to which rows have been added, has all up to {@code logIndex}. */
+    void markCheckpoint(SegmentKind kind, int streamId, long logIndex) {
+        Segment segment = findLastSegment(kind, streamId);
+        if (segment != null && extendedSegmentIds.contains(segment.id())) {
+            putSegment(segment.withExtents(segment.extents().addRecords(0, logIndex, true)));
+        }
     }
 
     long getEndOffset(int streamId) {
@@ -62,6 +81,12 @@ final class StateDraft implements Closeable {
         } else if (getWriter(segment).getPageIndex() >= context.options().maxSegmentPages()) {
             sealSegment(segment);
             segment = addSegment(kind, streamId, logTime);
+        }
+        if (hasChecksums()
+                && extendedSegmentIds.add(segment.id())
+                && segment.extents().isNextDue(segment.file().pageCount())) {
+            segment = segment.withExtents(
+                    segment.extents().startNext(getWriter(segment).endBlock()));
         }
         if (kind == SegmentKind.EVENTS && !getDictionary(segment.dictionaryId()).isFull()) {
             Dictionary dictionary = loadDictionary(segment.dictionaryId());
@@ -189,7 +214,11 @@ final class StateDraft implements Closeable {
 
     SegmentState toState() {
         return new SegmentState(
-                nextFileId, List.copyOf(segments.values()), List.copyOf(dictionaries.values()), endOffsets);
+                nextFileId,
+                List.copyOf(segments.values()),
+                List.copyOf(dictionaries.values()),
+                endOffsets,
+                completeness);
     }
 
     @Override
@@ -233,7 +262,20 @@ final class StateDraft implements Closeable {
                             last.file().getCommittedBytes());
         }
         Segment segment = new Segment(
-                file, kind, streamId, false, 0, 0, logTime, logTime, offset, offset, dictionaryId, firstBlockNumber, 0);
+                file,
+                kind,
+                streamId,
+                false,
+                0,
+                0,
+                logTime,
+                logTime,
+                offset,
+                offset,
+                dictionaryId,
+                firstBlockNumber,
+                0,
+                Extents.NONE);
         putSegment(segment);
         return segment;
     }

@@ -11,14 +11,28 @@ import java.util.TreeMap;
  * Which records a store has, in terms that every replica of its partition can find in its own segments. It includes
  * no spilled deltas, because each replica cuts its own blocks.
  *
- * @param logIndex the store has the records of each series without events up to this log entry
- * @param positions for a series of events, the log offset after its newest first version; for another series, a log
- *     index that replaces {@code logIndex}
- * @param endsAtCheckpoint false if the store may lack later versions that were put just before its newest events
+ * @param logIndex the store has the records of each series up to this log entry
+ * @param positions the log index that replaces {@code logIndex} for a series
  */
-public record TailStart(long logIndex, Map<SegmentSeries, Long> positions, boolean endsAtCheckpoint) {
+public record TailStart(long logIndex, Map<SegmentSeries, Long> positions) {
+    private static final long NO_RECORDS = -1;
+
     public TailStart {
         positions = Collections.unmodifiableMap(new TreeMap<>(positions));
+    }
+
+    /** Returns the start after {@code kept}, which are some segments of the checkpoint with {@code logIndex} and {@code complete}. */
+    public static TailStart findAfter(long logIndex, SegmentState complete, SegmentState kept) {
+        Map<SegmentSeries, Long> positions = new HashMap<>();
+        complete.segments().stream()
+                .filter(segment -> kept.findSegment(segment.id()) == null)
+                .forEach(segment -> positions.put(SegmentSeries.of(segment), 0L));
+        for (Segment segment : kept.segments()) {
+            segment.extents().list().stream()
+                    .filter(Extent::endsAtCheckpoint)
+                    .forEach(extent -> positions.replace(SegmentSeries.of(segment), extent.lastLogIndex()));
+        }
+        return new TailStart(logIndex, positions);
     }
 
     public static TailStart read(ByteReader reader) {
@@ -27,7 +41,9 @@ public record TailStart(long logIndex, Map<SegmentSeries, Long> positions, boole
         for (int count = reader.readCount(); count > 0; count--) {
             positions.put(SegmentSeries.read(reader), reader.readCounter());
         }
-        return new TailStart(logIndex, positions, reader.readBoolean());
+        // Only release 0.4.0 gives this flag a meaning.
+        reader.readBoolean();
+        return new TailStart(logIndex, positions);
     }
 
     public void write(ByteWriter writer) {
@@ -36,31 +52,17 @@ public record TailStart(long logIndex, Map<SegmentSeries, Long> positions, boole
             series.write(writer);
             writer.writeVarLong(position);
         });
-        writer.writeBoolean(endsAtCheckpoint);
+        writer.writeBoolean(false);
     }
 
-    /** Takes the positions of the series of events from {@code state}. */
-    public TailStart withEvents(SegmentState state) {
+    /** Returns the start after all records of {@code series} up to {@code lastLogIndex}. */
+    public TailStart advanceSeries(SegmentSeries series, long lastLogIndex) {
         Map<SegmentSeries, Long> next = new HashMap<>(positions);
-        state.endOffsets()
-                .forEach((streamId, offset) -> next.put(new SegmentSeries(SegmentKind.EVENTS, streamId), offset));
-        return new TailStart(logIndex, next, endsAtCheckpoint);
-    }
-
-    /** Returns the start after some events of {@code series}, or after all its other records up to {@code checkpointIndex}. */
-    public TailStart advanceSeries(SegmentSeries series, long checkpointIndex) {
-        if (series.hasEvents()) {
-            return new TailStart(logIndex, positions, false);
-        }
-        Map<SegmentSeries, Long> next = new HashMap<>(positions);
-        next.put(series, checkpointIndex);
-        return new TailStart(logIndex, next, endsAtCheckpoint);
+        next.put(series, lastLogIndex);
+        return new TailStart(logIndex, next);
     }
 
     long getPosition(SegmentSeries series) {
-        if (series.kind() == SegmentKind.OUTBOX) {
-            return 0;
-        }
-        return positions.getOrDefault(series, series.hasEvents() ? 0 : logIndex);
+        return series.kind() == SegmentKind.OUTBOX ? NO_RECORDS : positions.getOrDefault(series, logIndex);
     }
 }

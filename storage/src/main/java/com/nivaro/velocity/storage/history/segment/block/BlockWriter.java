@@ -72,6 +72,12 @@ public final class BlockWriter implements Closeable {
         }
     }
 
+    /** Writes the current block unless it is empty, and returns the index of the first page of the next. */
+    public int endBlock() throws IOException {
+        writeBlock();
+        return pageCount;
+    }
+
     /** Adds an item that no block boundary divides. */
     public void appendItem(long itemSortKey, byte[] array, int offset, int length) throws IOException {
         while (length > getFreeBytes()) {
