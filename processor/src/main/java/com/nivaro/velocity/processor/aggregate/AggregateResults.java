@@ -15,7 +15,9 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.AggregateValues;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 /** Derives the values of a key's aggregates from the results that a {@link ColumnStore} has loaded. */
 public final class AggregateResults {
     private static final TableClock[] NO_CLOCKS = {};
+
+    /** The code for many more ids, nearly all of which are dropped, would exceed the size of a method. */
+    private static final int MAX_COMPILED_ID_COUNT = 1024;
+
+    private static final ValuePlan UNCOMPILED_PLAN = new ValuePlan(0, Shape.OTHER, 0, 0);
 
     /** By id; null for one that has been dropped. */
     private final @Nullable AggregateDefinition[] aggregates;
@@ -57,15 +64,21 @@ public final class AggregateResults {
         aggregates = new AggregateDefinition[count];
         columnByAggregate = new int[count];
         lastColumnByAggregate = new int[count];
-        allColumnsByAggregate = new int[count][0];
+        allColumnsByAggregate = new int[count][];
+        Arrays.fill(allColumnsByAggregate, new int[0]);
         plans = new ValuePlan[count];
-        Arrays.setAll(plans, id -> new ValuePlan(id, Shape.OTHER, 0, 0));
-        coveragesByAggregate = new Coverage[count][0];
-        clocksByAggregate = new TableClock[count][0];
+        Arrays.setAll(
+                plans, id -> count > MAX_COMPILED_ID_COUNT ? UNCOMPILED_PLAN : new ValuePlan(id, Shape.OTHER, 0, 0));
+        coveragesByAggregate = new Coverage[count][];
+        Arrays.fill(coveragesByAggregate, new Coverage[0]);
+        clocksByAggregate = new TableClock[count][];
+        Arrays.fill(clocksByAggregate, NO_CLOCKS);
+        Map<Column, Integer> indexByColumn = new HashMap<>();
+        columns.getColumns().forEach(column -> indexByColumn.put(column, indexByColumn.size()));
         for (AggregateDefinition aggregate : key.aggregates()) {
             int index = key.aggregateNames().indexOf(aggregate.name());
             List<Integer> indexes = Column.listColumns(aggregate).stream()
-                    .map(columns.getColumns()::indexOf)
+                    .map(column -> Objects.requireNonNull(indexByColumn.get(column)))
                     .toList();
             aggregates[index] = aggregate;
             Shape shape = selectShape(aggregate);
@@ -127,7 +140,7 @@ public final class AggregateResults {
     void writeCompactValues(ByteWriter writer) {
         writer.writeVarLong(aggregates.length);
         boolean areAllComplete = areAllComplete(columns.getResultTime());
-        if (areAllComplete && tryWriteShapedValues(writer)) {
+        if (areAllComplete && plans.length <= MAX_COMPILED_ID_COUNT && tryWriteShapedValues(writer)) {
             return;
         }
         for (int index = 0; index < aggregates.length; index++) {

@@ -121,7 +121,7 @@ public record Column(
     }
 
     /** Returns whether the column is restored from its unexpired inputs alone. Any other has an {@link AggregateTable}. */
-    boolean isReplayed() {
+    public boolean isReplayed() {
         long maxMillis = condition.equals(Condition.ALWAYS) ? MAX_REPLAYED_MILLIS : MAX_REPLAYED_MILLIS_WITH_CONDITION;
         return function.isInvertible()
                 && window instanceof TimeWindow.Sliding sliding

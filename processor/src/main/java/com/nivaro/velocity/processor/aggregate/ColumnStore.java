@@ -21,8 +21,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -39,17 +40,14 @@ public final class ColumnStore implements AutoCloseable {
     final InexactColumns inexactColumns;
     final CompleteSnapshot completeSnapshot;
 
+    private final KeyColumns layout;
     private final List<Column> columns;
-
-    /** The number of predecessors. */
-    private final int generation;
 
     private final int replayedCount;
     private final long longestReplayedMillis;
     private final WindowStore store;
     private final RecordStore records;
     private final ColumnTable[] tables;
-    private final RecordUpdate update;
 
     private final WindowKey tableKey = new WindowKey();
 
@@ -64,6 +62,9 @@ public final class ColumnStore implements AutoCloseable {
     /** Null until the first read, which only the latest version gets. */
     private @Nullable RecordReader reader;
 
+    /** Null until the first event, because a start passes through every earlier version. */
+    private @Nullable RecordUpdate update;
+
     private long resultTime;
 
     /** The key whose results at {@link #resultTime} are all loaded, with its {@link WindowKey#getSerial}, which is 0 if none. */
@@ -72,9 +73,7 @@ public final class ColumnStore implements AutoCloseable {
     private long resultKeySerial;
 
     private ColumnStore(
-            List<Column> columns,
-            int generation,
-            int[] replayedSlots,
+            KeyColumns layout,
             WindowStore store,
             RecordStore records,
             List<ColumnTable> tables,
@@ -82,31 +81,20 @@ public final class ColumnStore implements AutoCloseable {
             CompleteSnapshot completeSnapshot) {
         this.inexactColumns = inexactColumns;
         this.completeSnapshot = completeSnapshot;
-        this.generation = generation;
-        this.columns = columns;
+        this.layout = layout;
+        columns = layout.columns();
         this.store = store;
         this.records = records;
         this.tables = tables.toArray(ColumnTable[]::new);
-        replayedCount = replayedSlots.length;
+        replayedCount = layout.replayedSlots().size();
         longestReplayedMillis = replayedCount == 0 ? 0 : getReplayedMillis(columns.get(replayedCount - 1));
         int slotCount = store.getColumnCount() + tables.size();
         slotByColumn = IntStream.concat(
-                        Arrays.stream(replayedSlots), IntStream.range(store.getColumnCount(), slotCount))
+                        layout.replayedSlots().stream().mapToInt(Integer::intValue),
+                        IntStream.range(store.getColumnCount(), slotCount))
                 .toArray();
         replayedValues = new long[store.getColumnCount()];
         results = new long[2 * slotCount];
-        BitSet liveSlots = new BitSet();
-        Arrays.stream(replayedSlots).forEach(liveSlots::set);
-        store.retainColumns(liveSlots, getTables());
-        if (!tables.isEmpty()) {
-            store.attachRecords(records);
-        }
-        Operands operands = new Operands(columns);
-        update = new RecordUpdate(
-                records,
-                IntStream.range(0, tables.size())
-                        .mapToObj(index -> operands.describeInput(replayedCount + index, tables.get(index).state))
-                        .toList());
     }
 
     /**
@@ -118,70 +106,68 @@ public final class ColumnStore implements AutoCloseable {
      */
     public static ColumnStore createEmpty(
             KeyDefinition key, Collection<Column> requiredColumns, boolean beganWithLocalKey, long hashSeed) {
-        List<Column> columns = requiredColumns.stream()
-                .distinct()
-                .sorted(Comparator.comparingLong(ColumnStore::getReplayedMillis))
-                .toList();
-        int replayedCount =
-                beganWithLocalKey && !key.isSecondary() && !columns.stream().allMatch(Column::isReplayed)
-                        ? 0
-                        : (int) columns.stream().filter(Column::isReplayed).count();
+        KeyColumns layout = KeyColumns.createInitial(key, requiredColumns, beganWithLocalKey);
+        List<Column> columns = layout.columns();
+        int replayedCount = layout.replayedSlots().size();
         WindowStore store = new WindowStore(groupByWindow(columns.subList(0, replayedCount)), hashSeed);
         // The keys with one prefix are in one partition only if they are local.
         RecordStore records =
                 new RecordStore(store, key.isLocal() ? key.fields().size() - 1 : 0, new TextWords(beganWithLocalKey));
 
         return new ColumnStore(
-                columns,
-                0,
-                IntStream.range(0, replayedCount).toArray(),
-                store,
-                records,
-                SectionPlanner.addColumns(columns.subList(replayedCount, columns.size()), false, records).stream()
-                        .map(state -> new ColumnTable(state, null))
-                        .toList(),
-                new InexactColumns(),
-                new CompleteSnapshot());
+                        layout,
+                        store,
+                        records,
+                        SectionPlanner.addColumns(columns.subList(replayedCount, columns.size()), false, records)
+                                .stream()
+                                .map(state -> new ColumnTable(state, null))
+                                .toList(),
+                        new InexactColumns(),
+                        new CompleteSnapshot())
+                .attachTables();
     }
 
-    /**
-     * Keeps the state of those of {@code requiredColumns} that exist, unless their index is among {@code rebuiltColumns}.
-     * Frees the rest, and adds a table for each column that then has none.
-     */
-    ColumnStore createSuccessor(Collection<Column> requiredColumns, List<Integer> rebuiltColumns, int sourceCount) {
-        List<Column> nextColumns = new ArrayList<>();
-        IntStream.Builder nextSlots = IntStream.builder();
+    /** Keeps the state of the columns that {@code next} keeps, frees the rest, and adds a table for each of its other columns. */
+    ColumnStore createSuccessor(KeyColumns next, int sourceCount) {
+        List<Column> keptColumns = next.columns().subList(0, next.keptCount());
+        Map<Column, ColumnTable> droppedTables = mapTables();
         List<ColumnTable> nextTables = new ArrayList<>();
-        for (int column = 0; column < columns.size(); column++) {
-            if (requiredColumns.contains(columns.get(column)) && !rebuiltColumns.contains(column)) {
-                nextColumns.add(columns.get(column));
-                if (column < replayedCount) {
-                    nextSlots.add(slotByColumn[column]);
-                } else {
-                    nextTables.add(tables[column - replayedCount]);
-                }
-            } else if (column >= replayedCount) {
-                tables[column - replayedCount].dropTable(records);
-            }
+        for (Column column : keptColumns.subList(next.replayedSlots().size(), next.keptCount())) {
+            nextTables.add(Objects.requireNonNull(droppedTables.remove(column)));
         }
-        inexactColumns.retainColumns(nextColumns);
-        List<Column> addedColumns = requiredColumns.stream()
-                .distinct()
-                .filter(column -> !nextColumns.contains(column))
-                .toList();
-        nextColumns.addAll(addedColumns);
+        records.dropColumns(
+                droppedTables.values().stream().map(table -> table.state).toList());
+        inexactColumns.retainColumns(keptColumns);
+        List<Column> addedColumns =
+                next.columns().subList(next.keptCount(), next.columns().size());
         for (RecordColumn state : SectionPlanner.addColumns(addedColumns, true, records)) {
-            nextTables.add(new ColumnTable(state, new Coverage(state.table().getWindow(), sourceCount, generation)));
+            nextTables.add(
+                    new ColumnTable(state, new Coverage(state.table().getWindow(), sourceCount, next.generation())));
         }
-        return new ColumnStore(
-                List.copyOf(nextColumns),
-                generation + 1,
-                nextSlots.build().toArray(),
-                store,
-                records,
-                nextTables,
-                inexactColumns,
-                completeSnapshot);
+        return new ColumnStore(next, store, records, nextTables, inexactColumns, completeSnapshot).attachTables();
+    }
+
+    /** Returns the store for the inputs of an {@code earlier} layout, which is valid until this one has a successor. */
+    ColumnStore createPredecessor(KeyColumns earlier, int sourceCount) {
+        Map<Column, ColumnTable> liveTables = mapTables();
+        ColumnTable droppedInitial = ColumnTable.createDropped(null);
+        ColumnTable droppedAdded =
+                ColumnTable.createDropped(new Coverage(droppedInitial.table.getWindow(), sourceCount, 0));
+        List<ColumnTable> earlierTables = new ArrayList<>();
+        for (int index = earlier.replayedSlots().size();
+                index < earlier.columns().size();
+                index++) {
+            ColumnTable live = liveTables.get(earlier.columns().get(index));
+            earlierTables.add(
+                    live != null && live.getGeneration() <= earlier.generation()
+                            ? live
+                            : index < earlier.initialCount() ? droppedInitial : droppedAdded);
+        }
+        return new ColumnStore(earlier, store, records, earlierTables, inexactColumns, completeSnapshot);
+    }
+
+    KeyColumns getLayout() {
+        return layout;
     }
 
     public List<Column> getColumns() {
@@ -341,6 +327,9 @@ public final class ColumnStore implements AutoCloseable {
         if (tables.length == 0 || completeSnapshot.isAhead) {
             return;
         }
+        if (update == null) {
+            update = createUpdate();
+        }
         update.addEvent(key, time, event.getLoaded(), logTime);
         if (loadsResults) {
             loadTableResults(key, logTime);
@@ -480,6 +469,35 @@ public final class ColumnStore implements AutoCloseable {
         store.close();
     }
 
+    /** Makes this the latest version, whose tables the {@link WindowStore} maintains, and returns it. */
+    private ColumnStore attachTables() {
+        BitSet liveSlots = new BitSet();
+        layout.replayedSlots().forEach(liveSlots::set);
+        store.retainColumns(liveSlots, getTables());
+        if (tables.length > 0) {
+            store.attachRecords(records);
+        }
+        return this;
+    }
+
+    private Map<Column, ColumnTable> mapTables() {
+        Map<Column, ColumnTable> tableByColumn = LinkedHashMap.newLinkedHashMap(tables.length);
+        for (int index = 0; index < tables.length; index++) {
+            tableByColumn.put(columns.get(replayedCount + index), tables[index]);
+        }
+        return tableByColumn;
+    }
+
+    private RecordUpdate createUpdate() {
+        Operands operands = new Operands(columns);
+        return new RecordUpdate(
+                records,
+                IntStream.range(0, tables.length)
+                        .filter(index -> !tables[index].isDropped())
+                        .mapToObj(index -> operands.describeInput(replayedCount + index, tables[index].state))
+                        .toList());
+    }
+
     private boolean isCorrected(int column, Operands before, Operands after) {
         return columns.get(column).function().isInvertible() && before.getNumber(column) != after.getNumber(column);
     }
@@ -533,7 +551,7 @@ public final class ColumnStore implements AutoCloseable {
         return part == 0 ? after : part == 1 ? ~before : 1;
     }
 
-    private static long getReplayedMillis(Column column) {
+    static long getReplayedMillis(Column column) {
         return column.isReplayed() ? ((TimeWindow.Sliding) column.window()).lengthMillis() : Long.MAX_VALUE;
     }
 

@@ -64,6 +64,10 @@ public final class Coverage {
         return !isOutsideWindow(missingTimeBySource[source], asOf);
     }
 
+    int getGeneration() {
+        return generation;
+    }
+
     /** Returns whether both columns have been fed the same events, given that they have the same window. */
     boolean hasSameEvents(Coverage other) {
         return generation == other.generation;

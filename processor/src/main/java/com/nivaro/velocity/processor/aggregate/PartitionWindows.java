@@ -16,11 +16,8 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -28,7 +25,7 @@ import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A partition's version of the schema, the windows of its key names, and their inputs since the last checkpoint. */
@@ -52,29 +49,26 @@ public final class PartitionWindows implements AutoCloseable {
     private final List<EventStatistics> statisticsByStream = new ArrayList<>();
     private final List<ReplayRanges> replayRangesByStream = new ArrayList<>();
 
-    /** By stream and layout id: the latest version that has the layout. */
-    private final List<List<KeyWindows>> layoutsByStream = new ArrayList<>();
+    private final List<StreamLayouts> layoutsByStream = new ArrayList<>();
 
     /** Those of secondary keys that the batch of deltas being applied has advanced. */
     private final Set<Coverage> advancedCoverages = new HashSet<>();
 
-    /** By stream and key index: the id of the current layout. */
-    private final List<List<Integer>> layoutIdsByStream = new ArrayList<>();
-
     private Schema schema;
 
-    /** Those of the current schema by stream and key index, then those of layouts that only inputs still use. */
-    private KeyWindows[] windows = {};
+    /** By stream: the index for {@link #getWindows(int)} of its layout 0, if only inputs use that. These follow the current ones. */
+    private int[] firstEarlierIndexByStream = {};
 
-    /** The index in {@link #windows} of each stream's primary key, then the number of current key names. */
+    /** The index in {@link #currentWindows} of each stream's primary key, then the number of current key names. */
     private int[] firstIndexByStream = {0};
 
-    /** By stream and layout id, an index in {@link #windows}. */
+    /** By stream and layout id, an index for {@link #getWindows(int)}. */
     private int[][] indexByLayout = {};
 
-    /** By index in {@link #windows}; null for a layout that only inputs use. */
+    /** By index in {@link #currentWindows}. */
     private @Nullable PlainKey[] plainKeys = {};
 
+    /** Those of the current schema by stream and key index. */
     private KeyWindows[] currentWindows = {};
 
     private long fillCheckTime;
@@ -109,22 +103,18 @@ public final class PartitionWindows implements AutoCloseable {
     }
 
     private void changeSchema(long previousRevision, Schema next) {
-        for (AggregateHistory.Entry entry : next.getHistory().entries()) {
-            if (entry.revision() > previousRevision) {
-                changeColumns(next, entry);
+        List<AggregateHistory.Entry> entries = next.getHistory().entries();
+        for (int index = 0; index < entries.size(); index++) {
+            if (entries.get(index).revision() > previousRevision) {
+                changeColumns(next, index);
             }
         }
         List<KeyWindows> allWindows = new ArrayList<>();
         int[] firstIndexes = new int[next.getStreams().size() + 1];
         for (StreamDefinition stream : next.getStreams()) {
-            List<KeyWindows> layouts = layoutsByStream.get(stream.id());
-            for (KeyDefinition key : stream.keys()) {
-                int layoutId = layoutIdsByStream.get(stream.id()).get(key.index());
-                layouts.set(
-                        layoutId,
-                        new KeyWindows(key, layoutId, layouts.get(layoutId).getColumns(), countSources(key)));
-                allWindows.add(layouts.get(layoutId));
-            }
+            stream.keys()
+                    .forEach(key ->
+                            allWindows.add(layoutsByStream.get(stream.id()).createWindows(key)));
             firstIndexes[stream.id() + 1] = allWindows.size();
         }
         replayRangesByStream.forEach(ReplayRanges::closeRange);
@@ -132,22 +122,21 @@ public final class PartitionWindows implements AutoCloseable {
         firstIndexByStream = firstIndexes;
         currentWindows = allWindows.toArray(KeyWindows[]::new);
         snapshots.followSchema(List.of(currentWindows));
-        List<KeyWindows> withEarlierLayouts = Stream.concat(
-                        allWindows.stream(), layoutsByStream.stream().flatMap(List::stream))
-                .distinct()
-                .toList();
-        windows = withEarlierLayouts.toArray(KeyWindows[]::new);
-        plainKeys = new PlainKey[windows.length];
-        for (int index = 0; index < currentWindows.length; index++) {
-            plainKeys[index] = PlainKey.create(windows[index]);
+        plainKeys = new PlainKey[currentWindows.length];
+        firstEarlierIndexByStream = new int[layoutsByStream.size()];
+        indexByLayout = new int[layoutsByStream.size()][];
+        for (int streamId = 0, nextIndex = currentWindows.length; streamId < indexByLayout.length; streamId++) {
+            firstEarlierIndexByStream[streamId] = nextIndex;
+            indexByLayout[streamId] = IntStream.range(
+                            nextIndex, nextIndex + layoutsByStream.get(streamId).getLayoutCount())
+                    .toArray();
+            nextIndex += indexByLayout[streamId].length;
         }
-        Map<KeyWindows, Integer> indexByWindows = new HashMap<>();
-        withEarlierLayouts.forEach(layout -> indexByWindows.put(layout, indexByWindows.size()));
-        indexByLayout = layoutsByStream.stream()
-                .map(layouts -> layouts.stream()
-                        .mapToInt(layout -> Objects.requireNonNull(indexByWindows.get(layout)))
-                        .toArray())
-                .toArray(int[][]::new);
+        for (int index = 0; index < currentWindows.length; index++) {
+            KeyWindows key = currentWindows[index];
+            plainKeys[index] = PlainKey.create(key);
+            indexByLayout[key.getDefinition().streamId()][key.getLayoutId()] = index;
+        }
     }
 
     public Tombstones getTombstones() {
@@ -282,7 +271,7 @@ public final class PartitionWindows implements AutoCloseable {
 
     /** Returns the current windows of a stream, by key index. */
     public List<KeyWindows> listWindows(int streamId) {
-        return Arrays.asList(windows).subList(firstIndexByStream[streamId], firstIndexByStream[streamId + 1]);
+        return Arrays.asList(currentWindows).subList(firstIndexByStream[streamId], firstIndexByStream[streamId + 1]);
     }
 
     List<KeyWindows> listCurrentWindows() {
@@ -331,25 +320,23 @@ public final class PartitionWindows implements AutoCloseable {
     }
 
     public KeyWindows getWindows(int windowsIndex) {
-        return windows[windowsIndex];
+        return windowsIndex < currentWindows.length ? currentWindows[windowsIndex] : getEarlierWindows(windowsIndex);
     }
 
     public KeyWindows getWindows(int streamId, int keyIndex) {
-        return windows[getWindowsIndex(streamId, keyIndex)];
+        return currentWindows[getWindowsIndex(streamId, keyIndex)];
     }
 
     /** The arguments may be damaged. */
     KeyWindows getLayout(int streamId, int layoutId) {
-        return windows[
-                findWindowsIndex(
-                        streamId,
-                        Math.min(layoutId, Integer.MAX_VALUE >>> KeyWindows.INPUT_KIND_BITS)
-                                << KeyWindows.INPUT_KIND_BITS)];
+        return getWindows(findWindowsIndex(
+                streamId,
+                Math.min(layoutId, Integer.MAX_VALUE >>> KeyWindows.INPUT_KIND_BITS) << KeyWindows.INPUT_KIND_BITS));
     }
 
     /** Consumes the inputs of a chunk, and returns them without {@link MergedInputs}. */
     public ByteReader expandInputs(ByteReader inputs) {
-        return Arrays.stream(windows).anyMatch(key -> key.getDefinition().isLocal())
+        return Arrays.stream(currentWindows).anyMatch(key -> key.getDefinition().isLocal())
                 ? new MergedInputs().expandInputs(inputs, this)
                 : inputs;
     }
@@ -384,8 +371,8 @@ public final class PartitionWindows implements AutoCloseable {
         content.wrap(batch.getArray(), batch.skipBytes(length), length);
         int streamId = content.readVarInt();
         int keyHeader = content.readVarInt();
-        long time = windows[findWindowsIndex(streamId, keyHeader)].transcodeDelta(
-                getInputKind(keyHeader), content, baseTime, writer);
+        long time = getWindows(findWindowsIndex(streamId, keyHeader))
+                .transcodeDelta(getInputKind(keyHeader), content, baseTime, writer);
         content.requireEnd();
         return time;
     }
@@ -394,8 +381,8 @@ public final class PartitionWindows implements AutoCloseable {
     public long applyInput(byte[] array, int end, WindowOperation key, long logTime) {
         long expiryTime = addToWindows(array, end, key, logTime);
         if ((key.inputKind == KeyWindows.KIND_BACKFILL || key.inputKind == KeyWindows.KIND_COVERAGE)
-                && windows[key.windowsIndex].getDefinition().isSecondary()) {
-            advancedCoverages.addAll(windows[key.windowsIndex].listAdvancedCoverages());
+                && getWindows(key.windowsIndex).getDefinition().isSecondary()) {
+            advancedCoverages.addAll(getWindows(key.windowsIndex).listAdvancedCoverages());
         }
         return expiryTime;
     }
@@ -440,24 +427,25 @@ public final class PartitionWindows implements AutoCloseable {
     }
 
     private long addToWindows(byte[] array, int end, WindowOperation key, long logTime) {
-        PlainKey plainKey = plainKeys[key.windowsIndex];
+        PlainKey plainKey = key.windowsIndex < plainKeys.length ? plainKeys[key.windowsIndex] : null;
         long expiryTime = plainKey == null ? PlainKey.NOT_APPLIED : plainKey.applyInput(array, end, key, logTime);
         if (expiryTime != PlainKey.NOT_APPLIED) {
             return expiryTime;
         }
         int keyEnd = key.keyOffset + key.keyLength;
-        return windows[key.windowsIndex].applyInput(
-                key, content.wrap(array, keyEnd, end - keyEnd), logTime, hadActiveRulesAt);
+        return getWindows(key.windowsIndex)
+                .applyInput(key, content.wrap(array, keyEnd, end - keyEnd), logTime, hadActiveRulesAt);
     }
 
     /** Reads a key into {@code operation}, and starts to prefetch it. */
     public void decodeKey(int windowsIndex, ByteReader reader, WindowOperation operation) {
         int keyOffset = reader.getOffset();
-        windows[windowsIndex].skipKey(reader);
+        KeyWindows keyWindows = getWindows(windowsIndex);
+        keyWindows.skipKey(reader);
         operation.windowsIndex = windowsIndex;
         operation.keyOffset = keyOffset;
         operation.keyLength = reader.getOffset() - keyOffset;
-        WindowStore store = windows[windowsIndex].getColumns().getStore();
+        WindowStore store = keyWindows.getColumns().getStore();
         operation.hash = store.hashKey(reader.getArray(), keyOffset, operation.keyLength);
         store.prefetch(operation.hash);
     }
@@ -542,49 +530,22 @@ public final class PartitionWindows implements AutoCloseable {
         }
     }
 
-    /** Only the columns that a stream begins with have all its events, so only those can use the shared store. */
-    private void changeColumns(Schema next, AggregateHistory.Entry entry) {
-        KeyDefinition key = getKey(next, entry);
-        if (key.streamId() == layoutsByStream.size()) {
-            layoutsByStream.add(new ArrayList<>());
-            layoutIdsByStream.add(new ArrayList<>());
+    private void changeColumns(Schema next, int entryIndex) {
+        int streamId = next.getHistory().entries().get(entryIndex).streamId();
+        if (streamId == layoutsByStream.size()) {
+            layoutsByStream.add(new StreamLayouts(next, streamId, partitionCount, hashSeed));
             statisticsByStream.add(new EventStatistics());
             replayRangesByStream.add(new ReplayRanges());
         }
-        List<KeyWindows> layouts = layoutsByStream.get(key.streamId());
-        List<Integer> layoutIds = layoutIdsByStream.get(key.streamId());
-        List<Column> required = KeyWindows.listColumns(entry.aggregates());
-        ColumnStore columns;
-        if (key.index() == layoutIds.size()) {
-            layoutIds.add(layouts.size());
-            columns = entry.isInitial()
-                    ? ColumnStore.createEmpty(key, required, beganWithLocalKey(next, key.streamId()), hashSeed)
-                    : ColumnStore.createEmpty(key, List.of(), false, hashSeed)
-                            .createSuccessor(required, List.of(), countSources(key));
-        } else {
-            ColumnStore previous = layouts.get(layoutIds.get(key.index())).getColumns();
-            if (entry.rebuiltColumns().isEmpty() && Set.copyOf(required).equals(Set.copyOf(previous.getColumns()))) {
-                return;
-            }
-            layoutIds.set(key.index(), layouts.size());
-            columns = previous.createSuccessor(required, entry.rebuiltColumns(), countSources(key));
-        }
-        layouts.add(new KeyWindows(key.withAggregates(List.of()), layouts.size(), columns, countSources(key)));
+        layoutsByStream.get(streamId).changeColumns(next, entryIndex);
     }
 
-    private static KeyDefinition getKey(Schema schema, AggregateHistory.Entry entry) {
-        return schema.getStreams().get(entry.streamId()).keys().get(entry.keyIndex());
-    }
-
-    private static boolean beganWithLocalKey(Schema schema, int streamId) {
-        return schema.getHistory().entries().stream()
-                .anyMatch(entry -> entry.streamId() == streamId
-                        && entry.isInitial()
-                        && getKey(schema, entry).isLocal());
-    }
-
-    private int countSources(KeyDefinition key) {
-        return key.isSecondary() ? partitionCount : 1;
+    private KeyWindows getEarlierWindows(int windowsIndex) {
+        int found = Arrays.binarySearch(firstEarlierIndexByStream, windowsIndex);
+        int streamId = found >= 0 ? found : -found - 2;
+        return layoutsByStream
+                .get(streamId)
+                .getEarlierWindows(schema, windowsIndex - firstEarlierIndexByStream[streamId]);
     }
 
     private int findWindowsIndex(int streamId, int keyHeader) {

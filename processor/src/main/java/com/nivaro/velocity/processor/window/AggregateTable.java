@@ -11,6 +11,7 @@ import com.nivaro.velocity.processor.window.tree.SortedEntries;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,17 +26,28 @@ public abstract class AggregateTable implements AutoCloseable {
     private static final int EXPIRED_ENTRIES_PER_EVENT = 2;
 
     final TimeWindow window;
-    final SlabAllocator allocator = new SlabAllocator();
-    final BlockCache blocks = new BlockCache(allocator);
-    final TreeTable trees;
-    final SortedEntries entries;
+
+    // These four are valid only if hasTrees. Most tables never get an entry, and then take little heap.
+    @SuppressWarnings("NullAway.Init")
+    SlabAllocator allocator;
+
+    @SuppressWarnings("NullAway.Init")
+    BlockCache blocks;
+
+    @SuppressWarnings("NullAway.Init")
+    TreeTable trees;
+
+    @SuppressWarnings("NullAway.Init")
+    SortedEntries entries;
 
     /** The entry that is being added. */
     final long[] entry = new long[3];
 
     private final long[] searchKey = {0, Long.MIN_VALUE, Long.MIN_VALUE};
-    private final int entryLongs;
+    private final SortedEntries.Layout layout;
     private final TableClock clock;
+    private boolean hasTrees;
+    private Consumer<AggregateTable> creationListener = _ -> {};
 
     /** How long entries are kept after they have left the window. */
     private long latenessMillis;
@@ -43,9 +55,7 @@ public abstract class AggregateTable implements AutoCloseable {
     AggregateTable(TimeWindow window, SortedEntries.Layout layout) {
         this.window = window;
         clock = new TableClock(window);
-        entryLongs = layout.entryLongs();
-        trees = new TreeTable(layout, window, allocator, blocks, this::releaseEntry);
-        entries = trees.getEntries();
+        this.layout = layout;
     }
 
     /**
@@ -56,7 +66,7 @@ public abstract class AggregateTable implements AutoCloseable {
         int usedCount = 0;
         for (int index = 0; index < tables.length; index++) {
             AggregateTable table = tables[index];
-            if (table.allocator.getUsedBytes() > 0 && table.trees.getKeys().getKeyCount() > 0) {
+            if (table.getUsedBytes() > 0 && table.trees.getKeys().getKeyCount() > 0) {
                 tables[index] = tables[usedCount];
                 tables[usedCount++] = table;
             }
@@ -121,7 +131,7 @@ public abstract class AggregateTable implements AutoCloseable {
         results[resultIndex] = 0;
         results[resultIndex + 1] = 0;
         long cutoff = window.getCutoff(clock.getTime(asOf));
-        if (trees.tryOpenKey(key, cutoff)) {
+        if (hasTrees && trees.tryOpenKey(key, cutoff)) {
             computeResult(cutoff, results, resultIndex);
             trees.closeUnchanged();
         }
@@ -129,12 +139,14 @@ public abstract class AggregateTable implements AutoCloseable {
 
     @Override
     public final void close() {
-        allocator.close();
+        if (hasTrees) {
+            allocator.close();
+        }
     }
 
     /** Returns null unless the key has an entry after {@code cutoff}. The table must not change until the cursor is closed. */
     public final @Nullable EntryCursor openEntries(WindowKey key, long cutoff) {
-        return trees.tryOpenKey(key, cutoff) ? createCursor(cutoff) : null;
+        return hasTrees && trees.tryOpenKey(key, cutoff) ? createCursor(cutoff) : null;
     }
 
     public final TimeWindow getWindow() {
@@ -142,7 +154,28 @@ public abstract class AggregateTable implements AutoCloseable {
     }
 
     public final long getUsedBytes() {
-        return allocator.getUsedBytes();
+        return hasTrees ? allocator.getUsedBytes() : 0;
+    }
+
+    final long getAllocatedBytes() {
+        return hasTrees ? allocator.getAllocatedBytes() : 0;
+    }
+
+    /** Returns whether the table has ever had an entry. */
+    final boolean hasTrees() {
+        return hasTrees;
+    }
+
+    /** Sets what follows the change of {@link #hasTrees}. */
+    final void setCreationListener(Consumer<AggregateTable> listener) {
+        creationListener = listener;
+    }
+
+    void createTrees() {
+        allocator = new SlabAllocator();
+        blocks = new BlockCache(allocator);
+        trees = new TreeTable(layout, window, allocator, blocks, this::releaseEntry);
+        entries = trees.getEntries();
     }
 
     /** Returns the earliest time at which the window can still be read while log time is {@code logTime}. */
@@ -167,7 +200,7 @@ public abstract class AggregateTable implements AutoCloseable {
     }
 
     boolean sweepSlice(long logTime) {
-        return trees.sweepSlice(logTime, getCutoff(logTime));
+        return hasTrees && trees.sweepSlice(logTime, getCutoff(logTime));
     }
 
     long getEntryTime(long eventTime) {
@@ -239,14 +272,14 @@ public abstract class AggregateTable implements AutoCloseable {
 
     /** Writes the part of an entry that follows its time. */
     void writeValue(long address, ByteWriter snapshot) {
-        for (int index = 1; index < entryLongs; index++) {
+        for (int index = 1; index < layout.entryLongs(); index++) {
             snapshot.writeSignedVarLong(getWord(address, index));
         }
     }
 
     /** Completes {@link #entry} from the output of {@link #writeValue}. */
     void readValue(ByteReader snapshot) {
-        for (int index = 1; index < entryLongs; index++) {
+        for (int index = 1; index < layout.entryLongs(); index++) {
             entry[index] = snapshot.readSignedVarLong();
         }
     }
@@ -276,6 +309,11 @@ public abstract class AggregateTable implements AutoCloseable {
     }
 
     private void addEntry(WindowKey key, long cutoff, boolean isSnapshot) {
+        if (!hasTrees) {
+            createTrees();
+            hasTrees = true;
+            creationListener.accept(this);
+        }
         trees.openOrCreateKey(key, cutoff);
         removeExpiredEntries(cutoff);
         mergeEntry(key, cutoff, isSnapshot);

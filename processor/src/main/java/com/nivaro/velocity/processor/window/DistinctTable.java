@@ -15,18 +15,28 @@ public final class DistinctTable extends AggregateTable {
     private static final int MAX_SCANNED_ENTRIES = 32;
 
     private final int cap;
-    private final TreeTable indexes;
-    private final SortedEntries index;
+
     private final TextWords textWords;
     private final long[] indexEntry = new long[3];
     private final long[] searchEntry = new long[3];
     private final long[] entryCount = new long[2];
     private boolean isIndexOpen;
 
+    @SuppressWarnings("NullAway.Init")
+    private TreeTable indexes;
+
+    @SuppressWarnings("NullAway.Init")
+    private SortedEntries index;
+
     public DistinctTable(TimeWindow window, int cap, TextWords textWords) {
         super(window, new SortedEntries.Layout(3, 3, false));
         this.textWords = textWords;
         this.cap = cap;
+    }
+
+    @Override
+    void createTrees() {
+        super.createTrees();
         indexes = new TreeTable(new SortedEntries.Layout(3, 2, false), window, allocator, blocks, _ -> {});
         index = indexes.getEntries();
     }
@@ -34,7 +44,7 @@ public final class DistinctTable extends AggregateTable {
     @Override
     boolean sweepSlice(long logTime) {
         boolean isBehind = super.sweepSlice(logTime);
-        return indexes.sweepSlice(logTime, getCutoff(logTime)) || isBehind;
+        return (hasTrees() && indexes.sweepSlice(logTime, getCutoff(logTime))) || isBehind;
     }
 
     @Override

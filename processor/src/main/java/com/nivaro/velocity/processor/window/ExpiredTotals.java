@@ -68,7 +68,7 @@ final class ExpiredTotals implements AutoCloseable {
 
     long getAllocatedBytes() {
         return Arrays.stream(tablesByColumn)
-                .mapToLong(table -> table.allocator.getAllocatedBytes())
+                .mapToLong(SumTable::getAllocatedBytes)
                 .sum();
     }
 

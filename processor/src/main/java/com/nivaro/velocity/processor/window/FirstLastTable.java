@@ -24,15 +24,18 @@ public final class FirstLastTable extends AggregateTable {
     /** In a snapshot, this bit of the time marks a backfilled event. */
     public static final long BACKFILLED_TIME_BIT = Descriptor.MAX_TIME + 1;
 
+    private static final int MAX_KEPT_RESULT_BYTES = 512;
+
     private final boolean isLast;
     private final boolean acceptsBackfill;
     private final boolean isText;
-    private final ByteWriter resultText = new ByteWriter();
+
     private final ByteReader textReader = new ByteReader();
 
     /** The text of {@link #entry}. It gets its block only when the entry is stored. */
     private final ByteReader addedText = new ByteReader();
 
+    private ByteWriter resultText = new ByteWriter();
     private boolean isEventBackfilled;
     private boolean isSnapshotEntryBackfilled;
 
@@ -52,6 +55,15 @@ public final class FirstLastTable extends AggregateTable {
     @Override
     public void setBackfilled(boolean isBackfilled) {
         isEventBackfilled = isBackfilled && acceptsBackfill;
+    }
+
+    /** Also frees the buffer of a long result, which every column of every replica could otherwise keep. */
+    @Override
+    boolean sweepSlice(long logTime) {
+        if (resultText.getArray().length > MAX_KEPT_RESULT_BYTES) {
+            resultText = new ByteWriter();
+        }
+        return super.sweepSlice(logTime);
     }
 
     @Override

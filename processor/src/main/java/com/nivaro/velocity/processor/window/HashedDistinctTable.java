@@ -22,6 +22,12 @@ public final class HashedDistinctTable extends AggregateTable {
     /** The set of a larger cap may not fit a block. */
     public static final int MAX_CAP = 1400;
 
+    private record CopyBuffers(long[] entries, long[] words) {}
+
+    /** They take up to 170 KiB, which each column of each replica cannot have. */
+    private static final ThreadLocal<CopyBuffers> COPY_BUFFERS =
+            ThreadLocal.withInitial(() -> new CopyBuffers(new long[0], new long[0]));
+
     private final int maxEntryCount;
     private final TextWords textWords;
 
@@ -29,6 +35,8 @@ public final class HashedDistinctTable extends AggregateTable {
     private final long[] minEntry = new long[ENTRY_LONGS];
 
     private final long[] setEntry = new long[ENTRY_LONGS];
+
+    // The arrays of the thread that last copied entries.
     private long[] copiedEntries = {};
     private long[] words = {};
 
@@ -122,10 +130,13 @@ public final class HashedDistinctTable extends AggregateTable {
             return 0;
         }
         int slotCount = ValueSet.getUsedSlotCount(getSet());
-        if (words.length < slotCount) {
-            words = new long[2 * slotCount];
-            copiedEntries = new long[2 * slotCount * ENTRY_LONGS];
+        CopyBuffers buffers = COPY_BUFFERS.get();
+        if (buffers.words.length < slotCount) {
+            buffers = new CopyBuffers(new long[2 * slotCount * ENTRY_LONGS], new long[2 * slotCount]);
+            COPY_BUFFERS.set(buffers);
         }
+        copiedEntries = buffers.entries;
+        words = buffers.words;
         return ValueSet.copyEntries(getSet(), cutoff, copiedEntries);
     }
 

@@ -30,8 +30,8 @@ final class KeyTable {
     /** The last prefetched hashes, and for each the id of a record that had it. They spare a second probe. */
     private int[] prefetchedHashes = {};
 
-    private final int[] prefetchedIds = new int[WindowStore.MAX_PREFETCH_COUNT];
-    private final long[] foundIds = new long[WindowStore.MAX_PREFETCH_COUNT];
+    private int[] prefetchedIds = {};
+    private long[] foundIds = {};
     private int prefetchedCount;
     private int prefetchedIndex;
     private long prefetchedFreedPageCount;
@@ -130,6 +130,10 @@ final class KeyTable {
     }
 
     private void prefetchRecords(int[] hashes, int hashCount, Prefetcher prefetcher) {
+        if (prefetchedIds.length < hashCount) {
+            prefetchedIds = new int[Math.min(2 * hashCount, WindowStore.MAX_PREFETCH_COUNT)];
+            foundIds = new long[prefetchedIds.length];
+        }
         prefetchedHashes = hashes;
         prefetchedCount = hashCount;
         prefetchedIndex = 0;

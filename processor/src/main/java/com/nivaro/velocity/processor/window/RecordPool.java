@@ -37,7 +37,7 @@ final class RecordPool {
     private final BitSet fullPages = new BitSet();
 
     /** Freed records, which are in the processor's cache but still count in {@link #usedCounts}. */
-    private final int[] cachedIds = new int[MAX_CACHED_IDS];
+    private int[] cachedIds = {};
 
     /** For each page its address and its sum, which then share a cache line. */
     private long[] pages = {};
@@ -195,6 +195,9 @@ final class RecordPool {
         recordCount--;
         putLong(getAddress(id), 0);
         if (cachedCount < MAX_CACHED_IDS && !isExcess(id) && recordCount > 0) {
+            if (cachedCount == cachedIds.length) {
+                cachedIds = Arrays.copyOf(cachedIds, Math.max(1, 2 * cachedCount));
+            }
             cachedIds[cachedCount++] = id;
             return;
         }

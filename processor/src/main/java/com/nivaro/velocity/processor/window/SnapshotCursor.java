@@ -42,6 +42,10 @@ public final class SnapshotCursor {
      * and entries for {@link AggregateTable#restoreEntries}; otherwise nothing.
      */
     public boolean writeSlice(int tableIndex, long logTime, ByteWriter writer) {
+        if (!table.hasTrees()) {
+            id = RecordPool.NO_ID;
+            return false;
+        }
         long cutoff = table.getCutoff(logTime);
         RecordPool records = table.trees.getKeys().getRecords();
         if (!isKeyIncomplete) {

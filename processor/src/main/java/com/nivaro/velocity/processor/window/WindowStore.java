@@ -5,9 +5,11 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import com.nivaro.velocity.processor.window.tree.Descriptor;
 import com.nivaro.velocity.processor.window.tree.Prefetcher;
 import com.nivaro.velocity.processor.window.tree.WindowSpec;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,9 @@ public final class WindowStore implements AutoCloseable {
     private final WindowKey wrappedKey = new WindowKey();
 
     private final int[] prefetchHashes = new int[MAX_PREFETCH_COUNT];
+    /** Those of {@link #otherTables} that have ever had an entry. */
+    private final List<AggregateTable> usedTables = new ArrayList<>();
+
     private WindowTable[] tables;
     private AggregateTable[] otherTables;
     private @Nullable KeyRecords records;
@@ -68,7 +73,7 @@ public final class WindowStore implements AutoCloseable {
             firstColumn += windows.get(index).columnCount();
         }
         columnCount = firstColumn;
-        watchClocks();
+        watchTables();
     }
 
     /** The store then also prefetches, sweeps, measures and closes these records. */
@@ -92,7 +97,7 @@ public final class WindowStore implements AutoCloseable {
                 .filter(table -> table.hasAnyColumn(liveColumns))
                 .toArray(WindowTable[]::new);
         otherTables = aggregateTables.toArray(AggregateTable[]::new);
-        watchClocks();
+        watchTables();
     }
 
     /**
@@ -244,7 +249,7 @@ public final class WindowStore implements AutoCloseable {
         if (isTableSweepBehind || Math.abs(logTime - tableSweepTime) >= TABLE_SWEEP_INTERVAL_MILLIS) {
             tableSweepTime = logTime;
             isTableSweepBehind = false;
-            for (AggregateTable table : otherTables) {
+            for (AggregateTable table : usedTables) {
                 isTableSweepBehind |= table.sweepSlice(logTime);
             }
         }
@@ -268,7 +273,8 @@ public final class WindowStore implements AutoCloseable {
     public boolean visitTableKeys(
             AggregateTable table, KeyCursor cursor, int maxRecordCount, KeyCursor.KeyVisitor visitor) {
         requireOpen();
-        return cursor.visitKeys(this, List.of(table.trees.getKeys()), maxRecordCount, visitor);
+        return cursor.visitKeys(
+                this, table.hasTrees() ? List.of(table.trees.getKeys()) : List.of(), maxRecordCount, visitor);
     }
 
     /** Returns a checksum of the times and values in a column's window, which does not depend on their order. */
@@ -285,7 +291,7 @@ public final class WindowStore implements AutoCloseable {
     }
 
     List<KeyTable> listKeyTables() {
-        return Stream.concat(streamTotalsKeyTables(), Arrays.stream(otherTables).map(table -> table.trees.getKeys()))
+        return Stream.concat(streamTotalsKeyTables(), usedTables.stream().map(table -> table.trees.getKeys()))
                 .toList();
     }
 
@@ -301,7 +307,7 @@ public final class WindowStore implements AutoCloseable {
         for (WindowTable table : tables) {
             keyCount = Math.max(keyCount, table.getKeyCount());
         }
-        for (AggregateTable table : otherTables) {
+        for (AggregateTable table : usedTables) {
             keyCount = Math.max(keyCount, table.trees.getKeys().getKeyCount());
         }
         return keyCount;
@@ -324,8 +330,8 @@ public final class WindowStore implements AutoCloseable {
         for (WindowTable table : tables) {
             allocatedBytes += table.getAllocatedBytes();
         }
-        for (AggregateTable table : otherTables) {
-            allocatedBytes += table.allocator.getAllocatedBytes();
+        for (AggregateTable table : usedTables) {
+            allocatedBytes += table.getAllocatedBytes();
         }
         return allocatedBytes;
     }
@@ -344,7 +350,11 @@ public final class WindowStore implements AutoCloseable {
         }
     }
 
-    private void watchClocks() {
+    private void watchTables() {
+        usedTables.clear();
+        Arrays.stream(otherTables).filter(AggregateTable::hasTrees).forEach(usedTables::add);
+        Consumer<AggregateTable> creationListener = usedTables::add;
+        Arrays.stream(otherTables).forEach(table -> table.setCreationListener(creationListener));
         List<TableClock> clocks = listClocks();
         Runnable listener = () -> {
             clockChangeCount++;

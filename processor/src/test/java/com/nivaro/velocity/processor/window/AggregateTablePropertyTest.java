@@ -75,10 +75,10 @@ class AggregateTablePropertyTest {
             for (int passCount = 0; passCount < 3; passCount++) {
                 logTime += 2 * WINDOW_MILLIS;
                 while (table.sweepSlice(logTime)) {
-                    assertThat(table.allocator.getAllocatedBytes()).isNotNegative();
+                    assertThat(table.getAllocatedBytes()).isNotNegative();
                 }
             }
-            assertThat(table.allocator.getAllocatedBytes()).isZero();
+            assertThat(table.getAllocatedBytes()).isZero();
         }
     }
 

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.creation;
 
+import com.nivaro.velocity.processor.change.HeapEstimate;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.MonotonicClock;
@@ -262,6 +263,8 @@ public final class EmptyNode implements ConnectionRouter {
                             .formatted(config.nodeId(), config.layout().getClusterId()));
         }
         FirstSchemaLimit.requireWithinLimit(config.schema(), config.nodeId());
+        HeapEstimate.requireFit(
+                null, config.schema(), config.layout(), Runtime.getRuntime().maxMemory());
         if (!config.schema().getDefects().isEmpty()) {
             throw new VelocityException(
                     ErrorCode.INVALID_INPUT,

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.metadata;
 
+import com.nivaro.velocity.processor.change.HeapEstimate;
 import com.nivaro.velocity.processor.change.SchemaEffects;
 import com.nivaro.velocity.processor.compiler.SchemaException;
 import com.nivaro.velocity.processor.definition.SchemaConstructs;
@@ -22,11 +23,16 @@ import java.util.List;
  *
  * @param knownSchema any revision of the cluster's schema
  * @param hasSecret whether the cluster can hash sensitive values
+ * @param heapBytes the leader's JVM heap, which stands for that of every node
  */
-public record SchemaCommands(Schema knownSchema, boolean hasSecret) {
+public record SchemaCommands(Schema knownSchema, boolean hasSecret, long heapBytes) {
     private static final int MAX_RETAINED_TEXT_COUNT = 100;
     private static final int MAX_RETAINED_TEXT_LENGTH = 512 << 10;
     private static final SchemaSource COMPACTED = new SchemaSource("", false);
+
+    public SchemaCommands(Schema knownSchema, boolean hasSecret) {
+        this(knownSchema, hasSecret, Runtime.getRuntime().maxMemory());
+    }
 
     /** Returns the state with the next version, or throws {@link VelocityException} with the cause of its refusal. */
     MetadataState addVersion(MetadataState state, MetadataCommand.ApplySchema command) {
@@ -108,6 +114,7 @@ public record SchemaCommands(Schema knownSchema, boolean hasSecret) {
         if (idRefusal != null) {
             throw createRefusal(command.sourceName() + ": " + idRefusal);
         }
+        HeapEstimate.requireFit(latest, next, state.layout(), heapBytes);
         FormerRetentions retentions = new FormerRetentions(state.schemas(), latest);
         new SchemaEffects(latest, next, command.allowedRisks(), List.of(), retentions::findShortestMillis)
                 .requireAllowed();

@@ -10,6 +10,7 @@ import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.schema.SuccessorRules;
 import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.LastBackup;
 import com.nivaro.velocity.protocol.LossCounts;
 import com.nivaro.velocity.protocol.MetadataCommand;
@@ -20,6 +21,7 @@ import com.nivaro.velocity.protocol.SchemaReadiness;
 import com.nivaro.velocity.protocol.SchemaRisk;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.ServiceHistory;
+import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
@@ -29,6 +31,7 @@ import com.nivaro.velocity.server.backup.BackupSettings;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -439,6 +442,32 @@ class SchemaHistoryTest {
                 .writeLong(secretFingerprint)
                 .writeList(state.schemas(), SchemaSource::write)
                 .toByteArray());
+    }
+
+    @Test
+    void refusesAVersionThatCouldExhaustTheHeapButNoneThatNeedsLess() {
+        String deviations = IntStream.range(2, 66)
+                .mapToObj(days -> "d%s: {function: stddev, field: amount, window: %sd}".formatted(days, days))
+                .collect(Collectors.joining(", "));
+        String text =
+                TEXT + "  wide: {fields: {user: string, amount: int}, primary_key: user, aggregates: {user: {%s}}}\n";
+        SchemaCommands smallHeap = new SchemaCommands(FIRST, false, 1 << 20);
+        BiFunction<String, Integer, MetadataState> addOnSmallHeap = (aggregates, baseVersion) -> smallHeap.addVersion(
+                state,
+                new MetadataCommand.ApplySchema(
+                        baseVersion, "s.yaml", new SchemaSource(text.formatted(aggregates), false), Set.of()));
+
+        assertThatThrownBy(() -> addOnSmallHeap.apply(deviations, 1))
+                .isInstanceOfSatisfying(
+                        VelocityException.class,
+                        refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.TOO_LARGE))
+                .hasMessageContaining("JVM heap on a node with 2 replicas");
+
+        addVersion(text.formatted(deviations));
+        assertThat(addOnSmallHeap
+                        .apply(deviations.substring(deviations.indexOf("d3:")), 2)
+                        .schemas())
+                .hasSize(3);
     }
 
     private BackupSettings createBackupSettings() {

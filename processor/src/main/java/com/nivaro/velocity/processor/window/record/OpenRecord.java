@@ -119,6 +119,9 @@ final class OpenRecord implements AutoCloseable {
     void resizeRange(int endOffset, int difference) {
         beginChange();
         if (length + difference > capacity) {
+            if (length + difference > RecordTable.MAX_RECORD_BYTES) {
+                throw new IllegalStateException("a window record cannot have length=%s".formatted(length + difference));
+            }
             moveToBuffer(length + difference);
         }
         if (endOffset < length) {
@@ -179,9 +182,7 @@ final class OpenRecord implements AutoCloseable {
     }
 
     private void moveToBuffer(int requiredBytes) {
-        if (requiredBytes > RecordTable.MAX_RECORD_BYTES) {
-            throw new IllegalStateException("a window record cannot have length=%s".formatted(requiredBytes));
-        }
+
         MemorySegment previous = buffer;
         MemorySegment next = previous != null && previous.byteSize() >= requiredBytes
                 ? previous

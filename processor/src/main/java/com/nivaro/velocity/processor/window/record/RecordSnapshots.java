@@ -22,6 +22,12 @@ public final class RecordSnapshots {
     /** Four fields, each with its length. */
     private static final int MAX_KEY_BYTES = 4 * (Limits.MAX_KEY_BYTES + 2);
 
+    /**
+     * Only release 0.4.0 wrote a longer record, which lacks room for the marks of spilled sections. Its entries are added one
+     * by one, which spills the surplus.
+     */
+    private static final int MAX_COPIED_BYTES = Section.MAX_UNSPILLED_RECORD_BYTES + (4 << 10);
+
     private final RecordStore store;
     private final OpenRecord record;
     private final Rows rows;
@@ -61,12 +67,13 @@ public final class RecordSnapshots {
                     int keyOffset = snapshot.skipBytes(keyLength);
                     keys[count].wrap(
                             store.windowStore.hashKey(array, keyOffset, keyLength), array, keyOffset, keyLength);
-                    contentLengths[count] = readLength(snapshot, RecordTable.MAX_RECORD_BYTES - 2 * MAX_KEY_BYTES);
+                    contentLengths[count] = readLength(snapshot, RecordTable.MAX_RECORD_BYTES);
                     contentOffsets[count] = snapshot.skipBytes(contentLengths[count]);
                 }
                 store.table.prefetchInsertions(keys, prefixes, count, store.prefetcher);
                 for (int index = 0; index < count; index++) {
-                    if (record.tryOpenKey(keys[index])) {
+                    if (contentLengths[index] > MAX_COPIED_BYTES || record.tryOpenKey(keys[index])) {
+                        record.openOrCreateKey(keys[index]);
                         copy.openCopy(array, contentOffsets[index], contentLengths[index]);
                         overrideRecord(keys[index], copy, copiedRows, logTime);
                     } else {
@@ -109,11 +116,11 @@ public final class RecordSnapshots {
     private void overrideRecord(WindowKey key, OpenRecord copy, Rows copiedRows, long logTime) {
         boolean hasSpilledSection = validateSections(copy, copiedRows, false);
         int previousLength = record.getLength() - record.getContentOffset();
-        if (hasSpilledSection || record.hasSpilledSection()) {
+        int length = copy.getLength() - copy.getContentOffset();
+        if (hasSpilledSection || record.hasSpilledSection() || length > MAX_COPIED_BYTES) {
             mergeSections(key, copy, copiedRows, logTime);
         } else {
             countStoredBytes(-1);
-            int length = copy.getLength() - copy.getContentOffset();
             record.resizeRange(record.getLength(), length - previousLength);
             RawMemory.copyBytes(
                     copy.getAddress() + copy.getContentOffset(),

@@ -9,6 +9,7 @@ import com.nivaro.velocity.processor.window.WindowStore;
 import com.nivaro.velocity.processor.window.tree.Prefetcher;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -38,8 +39,12 @@ public final class RecordStore implements KeyRecords {
     private final WindowKey visitedKey = new WindowKey();
     private final ByteWriter visitedKeyBytes = new ByteWriter();
 
-    /** By id, including those whose columns have all been dropped. */
+    private final List<DroppedSection> droppedSections = new ArrayList<>();
+
+    /** By id, with one of {@link #droppedSections} for each section whose columns have all been dropped. */
     private Section[] sections = {};
+
+    private int sectionCount;
 
     private Section[] liveSections = {};
     private AggregateTable[] tables = {};
@@ -65,21 +70,36 @@ public final class RecordStore implements KeyRecords {
 
     /** Returns the id of the next section. */
     public int getSectionCount() {
-        return sections.length;
+        return sectionCount;
     }
 
     /** Adds sections that have all their columns, and the next ids. */
     public void addSections(List<Section> addedSections) {
-        sections =
-                Stream.concat(Arrays.stream(sections), addedSections.stream()).toArray(Section[]::new);
+        if (sectionCount + addedSections.size() > sections.length) {
+            sections = Arrays.copyOf(sections, sectionCount + sectionCount / 4 + addedSections.size());
+        }
+        addedSections.forEach(section -> sections[sectionCount++] = section);
+        liveSections = Stream.concat(Arrays.stream(liveSections), addedSections.stream())
+                .toArray(Section[]::new);
         followColumns();
     }
 
-    /** The caller closes the column's table. */
-    public void dropColumn(RecordColumn column) {
-        column.section().dropColumn(column);
-        followColumns();
-        requestSweep();
+    /** Also closes their tables. */
+    public void dropColumns(List<RecordColumn> columns) {
+        for (RecordColumn column : columns) {
+            column.table().close();
+            column.section().dropColumn(column);
+            if (column.section().isDropped()) {
+                replaceDroppedSection(column.section());
+            }
+        }
+        if (!columns.isEmpty()) {
+            liveSections = Arrays.stream(liveSections)
+                    .filter(section -> !section.isDropped())
+                    .toArray(Section[]::new);
+            followColumns();
+            requestSweep();
+        }
     }
 
     /** Adds the operands that the columns have staged for an event at {@code time}. A new event takes a {@link RecordUpdate}. */
@@ -154,7 +174,10 @@ public final class RecordStore implements KeyRecords {
     public long estimateBytes(RecordColumn column) {
         Section section = column.section();
         long contentBytes = 0;
-        for (Section stored : sections) {
+        for (Section stored : liveSections) {
+            contentBytes += stored.storedBytes;
+        }
+        for (Section stored : droppedSections) {
             contentBytes += stored.storedBytes;
         }
         int cellCount = 0;
@@ -214,7 +237,7 @@ public final class RecordStore implements KeyRecords {
 
     @Nullable
     Section findSection(int id) {
-        return id < sections.length ? sections[id] : null;
+        return id < sectionCount ? sections[id] : null;
     }
 
     Section getSection(int id) {
@@ -331,10 +354,21 @@ public final class RecordStore implements KeyRecords {
         return address != 0;
     }
 
+    private void replaceDroppedSection(Section section) {
+        DroppedSection replacement = droppedSections.stream()
+                .filter(dropped -> dropped.canReplace(section))
+                .findFirst()
+                .orElse(null);
+        if (replacement == null) {
+            replacement = new DroppedSection(section);
+            droppedSections.add(replacement);
+        }
+        replacement.storedBytes += section.storedBytes;
+        sections[section.id] = replacement;
+    }
+
     private void followColumns() {
         version++;
-        liveSections =
-                Arrays.stream(sections).filter(section -> !section.isDropped()).toArray(Section[]::new);
         tables = Arrays.stream(liveSections)
                 .flatMap(section -> Arrays.stream(section.columns))
                 .map(RecordColumn::table)

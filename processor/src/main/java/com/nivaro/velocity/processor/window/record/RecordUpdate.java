@@ -55,7 +55,6 @@ public final class RecordUpdate {
                 bitByTimes.values().stream().mapToLong(Long::longValue).toArray();
     }
 
-    /** An event of an earlier version can change a cell whose columns have all been dropped. Nothing reads that cell. */
     public void addEvent(WindowKey eventKey, long eventTime, EventOperands operands, long currentLogTime) {
         long failedBits = operands.failedConditionBits;
         for (int index = 0; index < eventTimes.length; index++) {

@@ -5,6 +5,7 @@ import static com.nivaro.velocity.processor.memory.RawMemory.getLong;
 import static com.nivaro.velocity.processor.memory.RawMemory.putChar;
 import static com.nivaro.velocity.processor.memory.RawMemory.putLong;
 
+import com.nivaro.velocity.processor.memory.RawMemory;
 import com.nivaro.velocity.processor.window.tree.Descriptor;
 
 /**
@@ -12,10 +13,13 @@ import com.nivaro.velocity.processor.window.tree.Descriptor;
  * its time in the section's unit. Each cell is as wide as its largest value in this section of this record, so all rows have one size.
  *
  * <pre>
- * u16 section id | u16 row count | base time | 4 bits per cell: its width, 0 to 8 bytes | rows, with times less the base
+ * u32 id and row count | base time | 4 bits per cell: its width, 0 to 8 bytes | rows, with times less the base
  * </pre>
  *
- * A section without rows is spilled, and its base is then the time of its latest entry. Values are accessed through the
+ * The first word is {@code | high bits of the id: 5 | row count: 11 | low bits of the id: 16 |}. The schema stores at least 2 bytes for
+ * each section, so its 4 MiB cannot exhaust the ids.
+ *
+ * <p>A section without rows is spilled, and its base is then the time of its latest entry. Values are accessed through the
  * word that ends with them, which is always inside the record. The argument {@code widths} has one byte per cell.
  *
  * <p>Generated code calls these methods by name, so none is overloaded.
@@ -23,10 +27,12 @@ import com.nivaro.velocity.processor.window.tree.Descriptor;
 final class RowFormat {
     static final int MAX_CELL_COUNT = Long.BYTES;
     static final int TIME_CELL = 0;
-    static final int MAX_SECTION_ID = Character.MAX_VALUE;
+    static final int MAX_SECTION_ID = (1 << 21) - 1;
     static final int FIXED_HEADER_BYTES = Integer.BYTES;
 
     private static final int ROW_COUNT_OFFSET = Character.BYTES;
+    private static final int ROW_COUNT_BITS = 11;
+    private static final int ROW_COUNT_MASK = (1 << ROW_COUNT_BITS) - 1;
     private static final long ONE_PER_BYTE = 0x0101_0101_0101_0101L;
 
     private RowFormat() {}
@@ -44,20 +50,21 @@ final class RowFormat {
     }
 
     static int getSectionId(long address) {
-        return getChar(address);
+        return getChar(address) | getChar(address + ROW_COUNT_OFFSET) >>> ROW_COUNT_BITS << Character.SIZE;
     }
 
     /** Returns whether a section with this id starts at {@code address}, in a record that ends at {@code end}. */
     static boolean hasSection(long address, long end, int id) {
-        return address < end && getSectionId(address) == id;
+        return address < end && (RawMemory.getInt(address) & ~(ROW_COUNT_MASK << Character.SIZE)) == encodeId(id);
     }
 
     static int readRowCount(long address) {
-        return getChar(address + ROW_COUNT_OFFSET);
+        return getChar(address + ROW_COUNT_OFFSET) & ROW_COUNT_MASK;
     }
 
     static void writeRowCount(long address, int rowCount) {
-        putChar(address + ROW_COUNT_OFFSET, (char) rowCount);
+        putChar(address + ROW_COUNT_OFFSET, (char)
+                ((getChar(address + ROW_COUNT_OFFSET) & ~ROW_COUNT_MASK) | rowCount));
     }
 
     static boolean isSpilled(long address) {
@@ -88,8 +95,7 @@ final class RowFormat {
     }
 
     static void writeHeader(long address, Section section, int rowCount, long baseTime, long widths) {
-        putChar(address, (char) section.id);
-        writeRowCount(address, rowCount);
+        RawMemory.putInt(address, encodeId(section.id) | rowCount << Character.SIZE);
         writeBaseTime(address, section.baseBytes, baseTime);
         long bits = (widths | widths >>> 4) & 0x00FF_00FF_00FF_00FFL;
         bits = (bits | bits >>> 8) & 0x0000_FFFF_0000_FFFFL;
@@ -206,6 +212,10 @@ final class RowFormat {
             }
         }
         return row;
+    }
+
+    private static int encodeId(int id) {
+        return (id & Character.MAX_VALUE) | id >>> Character.SIZE << (Character.SIZE + ROW_COUNT_BITS);
     }
 
     private static int countWidthBytes(int cellCount) {

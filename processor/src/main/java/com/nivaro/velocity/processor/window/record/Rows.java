@@ -11,6 +11,9 @@ final class Rows {
     /** Rows are removed once this fraction has expired, because that encodes the others again. */
     private static final int EXPIRED_ROW_DIVISOR = 8;
 
+    /** It takes up to 128 KiB, which each key name of each replica cannot have. */
+    private static final ThreadLocal<long[]> DECODED_CELLS = ThreadLocal.withInitial(() -> new long[0]);
+
     private final OpenRecord record;
     private @Nullable Section section;
     private int cellCount;
@@ -25,7 +28,6 @@ final class Rows {
     private long baseTime;
     private long firstRow;
     private long widths;
-    private long[] decodedCells = {};
 
     Rows(OpenRecord record) {
         this.record = record;
@@ -155,7 +157,8 @@ final class Rows {
     }
 
     /**
-     * Removes the rows through {@code cutoffTime} if enough have expired, and the section with its last entry.
+     * Removes the rows through {@code cutoffTime} if enough have expired, and the section with its last entry. That can
+     * widen the cells of the other rows, so the expired rows stay if the record has no room for the result.
      *
      * @param isCumulative whether a cell includes those of the earlier rows
      */
@@ -190,17 +193,22 @@ final class Rows {
             return;
         }
         int keptCount = rowCount - fromRow;
-        decodeRows(fromRow);
-        baseTime = decodedCells[TIME_CELL];
+        long[] decodedCells = decodeRows(fromRow);
+        long keptBaseTime = decodedCells[TIME_CELL];
         long keptWidths = 0;
         for (int cell = 0; cell < cellCount; cell++) {
             long removedTotal = isCumulative && cell != TIME_CELL ? getCell(fromRow - 1, cell) : 0;
             for (int index = cell; index < keptCount * cellCount; index += cellCount) {
                 decodedCells[index] -= removedTotal;
-                keptWidths = includeValue(keptWidths, cell, decodedCells[index] - (cell == TIME_CELL ? baseTime : 0));
+                keptWidths =
+                        includeValue(keptWidths, cell, decodedCells[index] - (cell == TIME_CELL ? keptBaseTime : 0));
             }
         }
-        encodeRows(keptCount, keptWidths);
+        int addedBytes = keptCount * RowFormat.getRowBytes(keptWidths) - rowCount * rowBytes;
+        if (addedBytes <= 0 || record.getLength() + addedBytes <= Section.MAX_UNSPILLED_RECORD_BYTES) {
+            baseTime = keptBaseTime;
+            encodeRows(decodedCells, keptCount, keptWidths);
+        }
     }
 
     private void selectSection(Section selected, int sectionOffset) {
@@ -233,14 +241,15 @@ final class Rows {
 
     private void widenCells(long cellWidths) {
         if (cellWidths != widths) {
-            decodeRows(0);
-            encodeRows(rowCount, cellWidths);
+            encodeRows(decodeRows(0), rowCount, cellWidths);
         }
     }
 
-    private void decodeRows(int fromRow) {
+    private long[] decodeRows(int fromRow) {
+        long[] decodedCells = DECODED_CELLS.get();
         if (decodedCells.length < rowCount * cellCount) {
             decodedCells = new long[2 * rowCount * cellCount];
+            DECODED_CELLS.set(decodedCells);
         }
         for (int row = fromRow, index = 0; row < rowCount; row++) {
             decodedCells[index++] = getTime(row);
@@ -248,9 +257,10 @@ final class Rows {
                 decodedCells[index++] = getCell(row, cell);
             }
         }
+        return decodedCells;
     }
 
-    private void encodeRows(int count, long cellWidths) {
+    private void encodeRows(long[] decodedCells, int count, long cellWidths) {
         resizeSection(count, cellWidths);
         for (int row = 0; row < count; row++) {
             writeRow(row, decodedCells, row * cellCount);

@@ -17,12 +17,13 @@ import java.util.stream.Stream;
  *
  * <p>A section handles every change. {@link UpdateCompiler} generates shorter paths for the frequent ones, and {@link ReadCompiler} all reads.
  */
-public abstract sealed class Section permits TotalsSection, ExtremumSection, DistinctSection, FirstLastSection {
+public abstract sealed class Section
+        permits TotalsSection, ExtremumSection, DistinctSection, FirstLastSection, DroppedSection {
     /** The cells of a row besides its time. */
     public static final int MAX_VALUE_CELL_COUNT = RowFormat.MAX_CELL_COUNT - 1;
 
     /** The rest of a record is reserved for the marks of spilled sections. */
-    private static final int MAX_UNSPILLED_RECORD_BYTES = 48 << 10;
+    static final int MAX_UNSPILLED_RECORD_BYTES = 48 << 10;
 
     final int id;
     final int cellCount;
@@ -49,7 +50,7 @@ public abstract sealed class Section permits TotalsSection, ExtremumSection, Dis
     /** The size of this section in all records. */
     long storedBytes;
 
-    private final long unitMillis;
+    final long unitMillis;
     private final int maxRowCount;
 
     // Computed values, each with the range of times for which it is valid.

@@ -11,19 +11,19 @@ public final class BlockCache {
     private static final long[] NO_HANDLES = {};
 
     private final SlabAllocator slabs;
-    private final long[][] handles = new long[SlabAllocator.SIZE_CLASS_COUNT][];
-    private final int[] handleCounts = new int[SlabAllocator.SIZE_CLASS_COUNT];
+    // By size class, up to the largest that has been freed.
+    private long[][] handles = {};
+    private int[] handleCounts = {};
     private int unflushedClassCount;
 
     public BlockCache(SlabAllocator slabs) {
         this.slabs = slabs;
-        Arrays.fill(handles, NO_HANDLES);
     }
 
     /** Returns the handle of a block with undefined content. */
     public long allocateBlock(int byteCount) {
         int sizeClass = SlabAllocator.getSizeClass(byteCount);
-        if (handleCounts[sizeClass] == 0) {
+        if (sizeClass >= handleCounts.length || handleCounts[sizeClass] == 0) {
             return slabs.allocateBlock(byteCount);
         }
         return handles[sizeClass][--handleCounts[sizeClass]];
@@ -32,6 +32,11 @@ public final class BlockCache {
     /** {@code byteCount} is the requested or the usable size of the block. */
     public void freeBlock(long handle, int byteCount) {
         int sizeClass = SlabAllocator.getSizeClass(byteCount);
+        if (sizeClass >= handleCounts.length) {
+            handles = Arrays.copyOf(handles, sizeClass + 1);
+            Arrays.fill(handles, handleCounts.length, handles.length, NO_HANDLES);
+            handleCounts = Arrays.copyOf(handleCounts, sizeClass + 1);
+        }
         int handleCount = handleCounts[sizeClass];
         // Reusing a block would keep it in its slab, which must not happen while the allocator can shrink.
         if (handleCount == MAX_BLOCKS_PER_CLASS || slabs.isSparse()) {

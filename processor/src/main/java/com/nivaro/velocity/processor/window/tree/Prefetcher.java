@@ -1,6 +1,7 @@
 package com.nivaro.velocity.processor.window.tree;
 
 import com.nivaro.velocity.processor.memory.RawMemory;
+import java.util.Arrays;
 
 /**
  * Loads cache lines ahead of their use. Java has no prefetch instruction, and an ordinary load holds the processor's
@@ -11,7 +12,7 @@ public final class Prefetcher {
     private static final int CACHE_LINE_BYTES = 64;
     private static final int MAX_ADDRESS_COUNT = 384;
 
-    private final long[] addresses = new long[MAX_ADDRESS_COUNT];
+    private long[] addresses = {};
     private int addressCount;
 
     /** Keeps the compiler from removing the loads. */
@@ -19,8 +20,8 @@ public final class Prefetcher {
     private long checksum;
 
     public void queueWord(long address) {
-        if (addressCount == MAX_ADDRESS_COUNT) {
-            drainQueue();
+        if (addressCount == addresses.length) {
+            makeRoom();
         }
         addresses[addressCount++] = address;
     }
@@ -50,5 +51,13 @@ public final class Prefetcher {
         }
         checksum += sum;
         addressCount = 0;
+    }
+
+    private void makeRoom() {
+        if (addressCount == MAX_ADDRESS_COUNT) {
+            drainQueue();
+        } else {
+            addresses = Arrays.copyOf(addresses, Math.clamp(2L * addressCount, 16, MAX_ADDRESS_COUNT));
+        }
     }
 }

@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SlabAllocator implements AutoCloseable {
     public static final int MAX_BLOCK_BYTES = 64 << 10;
-    static final int SIZE_CLASS_COUNT = getSizeClass(MAX_BLOCK_BYTES) + 1;
 
     private static final int ALIGNMENT_BITS = 4;
     private static final int ADDRESS_BITS = 48;
@@ -37,15 +36,15 @@ public final class SlabAllocator implements AutoCloseable {
     /** A slab is sparse if more than one of this many blocks is free. */
     private static final int SPARSE_SLAB_DIVISOR = 8;
 
-    private final List<Slab> slabs = new ArrayList<>();
+    private final List<Slab> slabs = new ArrayList<>(0);
     private final BitSet mappedSlabs = new BitSet(0);
     private final BitSet emptySlabs = new BitSet(0);
 
     /** Per size class, the slabs that have both used and free blocks. */
-    private final @Nullable BitSet[] partialSlabs = new BitSet[SIZE_CLASS_COUNT];
+    private @Nullable BitSet[] partialSlabs = {};
 
     /** Per size class, the last result of {@link #selectSlab} while it has a free block. */
-    private final @Nullable Slab[] currentSlabs = new Slab[SIZE_CLASS_COUNT];
+    private @Nullable Slab[] currentSlabs = {};
 
     /** Repeats what the slabs say, in an array that stays in the cache. It may have an empty slab. */
     private final BitSet sparseSlabs = new BitSet(0);
@@ -56,7 +55,7 @@ public final class SlabAllocator implements AutoCloseable {
 
     private static final class Chunk {
         final MemorySegment memory;
-        final List<Slab> slabs = new ArrayList<>();
+        final List<Slab> slabs = new ArrayList<>(0);
         int usedSlabCount;
 
         Chunk(MemorySegment memory) {
@@ -99,6 +98,10 @@ public final class SlabAllocator implements AutoCloseable {
     /** Returns the handle of a block with undefined content. */
     public long allocateBlock(int byteCount) {
         int sizeClass = getSizeClass(byteCount);
+        if (sizeClass >= currentSlabs.length) {
+            currentSlabs = Arrays.copyOf(currentSlabs, sizeClass + 1);
+            partialSlabs = Arrays.copyOf(partialSlabs, sizeClass + 1);
+        }
         Slab slab = currentSlabs[sizeClass];
         if (slab == null) {
             slab = selectSlab(roundBlockBytes(byteCount));
@@ -293,7 +296,7 @@ public final class SlabAllocator implements AutoCloseable {
         int sizeClass = getSizeClass(blockBytes);
         BitSet partial = partialSlabs[sizeClass];
         if (partial == null) {
-            partial = new BitSet();
+            partial = new BitSet(0);
             partialSlabs[sizeClass] = partial;
         }
         return partial;
