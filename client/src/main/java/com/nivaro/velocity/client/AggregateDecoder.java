@@ -14,12 +14,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param namesById may be of a later version of the schema than the answer
  * @param hashIds the aggregates whose texts are hashes, or null if {@code hasher} knows them
+ * @param mayEndWithHashIds whether the rest of the reader can have that list, after the values
  */
 record AggregateDecoder(
         List<String> namesById,
         ValueHasher hasher,
         int keyIndex,
-        @Nullable List<Integer> hashIds) {
+        @Nullable List<Integer> hashIds,
+        boolean mayEndWithHashIds) {
+    private static final int HASH_LENGTH = 36;
+
+    AggregateDecoder(List<String> namesById, ValueHasher hasher, int keyIndex, @Nullable List<Integer> hashIds) {
+        this(namesById, hasher, keyIndex, hashIds, false);
+    }
+
     DecodedAggregates decodeValues(ByteReader reader) {
         Collector collector = new Collector(namesById);
         visitValues(reader, collector);
@@ -32,13 +40,33 @@ record AggregateDecoder(
             throw new MalformedDataException(
                     "answer has %s aggregates, expected %s".formatted(count, namesById.size()));
         }
+        AggregateDecoder decoder = this;
         for (int id = 0; id < count; id++) {
             if (AggregateValues.tryReadLongTag(reader)) {
                 visitor.visitLong(namesById.get(id), reader.readSignedVarLong());
             } else {
-                visitOtherValue(id, AggregateValues.read(reader), visitor);
+                Object value = AggregateValues.read(reader);
+                if (decoder.mayEndWithHashIds && mayBeHash(value)) {
+                    decoder = new AggregateDecoder(namesById, hasher, keyIndex, findHashIds(reader, count - id - 1));
+                }
+                decoder.visitOtherValue(id, value, visitor);
             }
         }
+    }
+
+    private static boolean mayBeHash(@Nullable Object markedValue) {
+        return (markedValue instanceof AggregateValues.Incomplete incomplete ? incomplete.value() : markedValue)
+                        instanceof String text
+                && text.length() == HASH_LENGTH;
+    }
+
+    /** Returns the list that follows {@code valueCount} values, or null. It does not advance {@code reader}. */
+    private static @Nullable List<Integer> findHashIds(ByteReader reader, int valueCount) {
+        ByteReader rest = new ByteReader(reader.getArray(), reader.getOffset(), reader.getRemaining());
+        for (int count = 0; count < valueCount; count++) {
+            AggregateValues.skipValue(rest);
+        }
+        return rest.hasRemaining() ? rest.readList(ByteReader::readVarInt) : null;
     }
 
     private void visitOtherValue(int id, @Nullable Object markedValue, Aggregates.Visitor visitor) {

@@ -41,7 +41,9 @@ public final class Aggregates {
     static Aggregates wrap(ByteReader reader, List<String> namesById, ValueHasher hasher, int keyIndex) {
         return new Aggregates(
                 new EncodedAggregates(
-                        reader.getArray(), reader.getOffset(), new AggregateDecoder(namesById, hasher, keyIndex, null)),
+                        reader.getArray(),
+                        reader.getOffset(),
+                        new AggregateDecoder(namesById, hasher, keyIndex, null, true)),
                 null);
     }
 

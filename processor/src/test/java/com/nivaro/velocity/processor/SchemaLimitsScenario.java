@@ -125,7 +125,7 @@ final class SchemaLimitsScenario {
 
     /** New names keep the version from being pending. */
     private Map<String, AggregateModel> drawAggregates(int count, IntFunction<AggregateModel> drawer) {
-        String prefix = "a%x_".formatted(random.nextInt());
+        String prefix = "a%s_".formatted(Integer.toHexString(random.nextInt()));
         Map<String, AggregateModel> byName = new LinkedHashMap<>();
         IntStream.range(0, count).forEach(index -> byName.put(prefix + index, drawer.apply(index)));
         return byName;

@@ -11,6 +11,7 @@ import java.util.List;
  * @param purgedStreamIds the streams of which retention has deleted events
  * @param awaitedAggregates those of a pending version that keep it from serving
  * @param expiries by stream id
+ * @param erasedTimes by stream id, the latest time that an erased event can have, or {@link #NO_ERASURE}; empty from release 0.4.0
  */
 public record SchemaProgress(
         long version,
@@ -18,7 +19,9 @@ public record SchemaProgress(
         SchemaReadiness readiness,
         List<Integer> purgedStreamIds,
         List<AwaitedAggregate> awaitedAggregates,
-        List<Expiry> expiries) {
+        List<Expiry> expiries,
+        List<Long> erasedTimes) {
+    public static final long NO_ERASURE = -1;
     /** The {@code completionTime} of an aggregate that time alone does not complete, or whose sources are not known yet. */
     public static final long NEVER = Long.MAX_VALUE;
 
@@ -102,13 +105,15 @@ public record SchemaProgress(
                 SchemaReadiness.read(reader),
                 reader.readList(ByteReader::readVarInt),
                 reader.readList(AwaitedAggregate::read),
-                reader.readList(Expiry::read));
+                reader.readList(Expiry::read),
+                reader.hasRemaining() ? reader.readList(ByteReader::readSignedVarLong) : List.of());
     }
 
     public void write(ByteWriter writer) {
         readiness.write(writer.writeVarLong(version).writeList(streams, Stream::write));
         writer.writeList(purgedStreamIds, (streamId, out) -> out.writeVarLong(streamId))
                 .writeList(awaitedAggregates, AwaitedAggregate::write)
-                .writeList(expiries, Expiry::write);
+                .writeList(expiries, Expiry::write)
+                .writeList(erasedTimes, (time, out) -> out.writeSignedVarLong(time));
     }
 }

@@ -34,7 +34,8 @@ class SchemaStateTest {
                 new SchemaReadiness(pending.getRevision(), false, List.of()),
                 List.of(),
                 List.of(awaited),
-                List.of(new SchemaProgress.Expiry(AS_OF, 0, 0)));
+                List.of(new SchemaProgress.Expiry(AS_OF, 0, 0)),
+                List.of(SchemaProgress.NO_ERASURE));
 
         String activity = new SchemaState(List.of(), pending, List.of(progress)).findActivity(includesBackfill);
 

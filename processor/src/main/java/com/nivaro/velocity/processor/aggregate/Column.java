@@ -130,7 +130,7 @@ public record Column(
     }
 
     /** Returns whether an {@code avg} or a {@code stddev} can have both this column and the different one {@code other}. */
-    boolean canCombineWith(Column other) {
+    public boolean canCombineWith(Column other) {
         return function.isInvertible()
                 && other.function.isInvertible()
                 && window.equals(other.window)

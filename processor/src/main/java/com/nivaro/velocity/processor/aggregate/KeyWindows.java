@@ -4,6 +4,7 @@ import com.nivaro.velocity.processor.definition.AggregateDefinition;
 import com.nivaro.velocity.processor.definition.FieldDefinition;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.format.SizePrefix;
+import com.nivaro.velocity.processor.schema.HashAggregates;
 import com.nivaro.velocity.processor.window.Lateness;
 import com.nivaro.velocity.processor.window.WindowKey;
 import com.nivaro.velocity.protocol.ClusterLayout;
@@ -65,6 +66,10 @@ public final class KeyWindows implements AutoCloseable {
     private final ColumnStore columns;
     private final AggregateResults results;
     private final boolean readsMutableField;
+
+    /** See {@link #writeHashIds}. */
+    private final byte[] encodedHashIds;
+
     private final Operands operands;
     private final Operands previousOperands;
 
@@ -83,6 +88,7 @@ public final class KeyWindows implements AutoCloseable {
         this.sourceCount = sourceCount;
         keyFieldIds = key.fields().stream().mapToInt(FieldDefinition::id).toArray();
         results = new AggregateResults(key, columns);
+        encodedHashIds = HashAggregates.encodeHashIds(key);
         readsMutableField = columns.getColumns().stream().anyMatch(Column::readsMutableField);
         operands = new Operands(columns.getColumns());
         previousOperands = new Operands(columns.getColumns());
@@ -357,6 +363,13 @@ public final class KeyWindows implements AutoCloseable {
     /** Writes the loaded totals in the {@code aggregates} encoding. */
     public void writeTotals(ByteWriter answer) {
         results.writeValues(answer);
+    }
+
+    /** Writes what follows the totals in a {@code FeatureAnswer}, which the caller may read under another version of the schema. */
+    public void writeHashIds(ByteWriter answer) {
+        if (encodedHashIds.length > 0) {
+            answer.writeBytes(encodedHashIds);
+        }
     }
 
     /** Returns the view of the loaded totals. */

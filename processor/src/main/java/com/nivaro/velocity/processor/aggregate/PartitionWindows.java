@@ -10,7 +10,9 @@ import com.nivaro.velocity.processor.schema.AggregateHistory;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.window.WindowStore;
 import com.nivaro.velocity.processor.window.record.RecordSnapshots;
+import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.SchemaProgress;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
@@ -141,6 +143,19 @@ public final class PartitionWindows implements AutoCloseable {
 
     public Tombstones getTombstones() {
         return tombstoneSource.get();
+    }
+
+    /** Returns, by stream, the latest time that an erased event can have, or {@link SchemaProgress#NO_ERASURE}. */
+    public long[] computeErasedTimes() {
+        long[] times = new long[schema.getStreams().size()];
+        Arrays.fill(times, SchemaProgress.NO_ERASURE);
+        for (Tombstones.Entry entry : getTombstones().listEntries()) {
+            int streamId = entry.tombstone().streamId();
+            if (streamId < times.length) {
+                times[streamId] = Math.max(times[streamId], entry.logTime() + Limits.MAX_FUTURE_MILLIS);
+            }
+        }
+        return times;
     }
 
     public void setTombstoneSource(Supplier<Tombstones> source) {

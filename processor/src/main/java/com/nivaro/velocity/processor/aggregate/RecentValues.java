@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>A block is the {@code u8} chunk type and its events. An event is the {@code var} offset and the {@code signed} log
  * time, each less that of the previous event, and a {@code var} length. Then each key has its {@code var} index, a {@code
- * var} length, a {@code u8} that is 1 if the time was uncertain, and its {@link CompactValues}.
+ * var} length, a {@code u8} that is 1 if the time was uncertain, its {@link CompactValues} and its {@linkplain KeyWindows#writeHashIds hash ids}.
  */
 public final class RecentValues implements AutoCloseable {
     public static final long RETENTION_MILLIS = TimeUnit.MINUTES.toMillis(5);
@@ -73,6 +73,7 @@ public final class RecentValues implements AutoCloseable {
         int prefixOffset =
                 SizePrefix.beginContent(event.writeVarLong(key.getDefinition().index()));
         key.getResults().writeCompactValues(event.writeBoolean(isTimeUncertain));
+        key.writeHashIds(event);
         SizePrefix.endContent(event, prefixOffset);
     }
 
@@ -109,7 +110,7 @@ public final class RecentValues implements AutoCloseable {
         return trySeekKey(keyIndex);
     }
 
-    /** Writes a key that the open event {@linkplain #hasKey has}, in the {@code aggregates} encoding. */
+    /** Writes a key that the open event {@linkplain #hasKey has}, in the {@code aggregates} encoding and with its hash ids. */
     public void writeValues(int keyIndex, ByteWriter answer) {
         if (!trySeekKey(keyIndex)) {
             throw new IllegalStateException("offset=%s has no values of keyIndex=%s".formatted(eventOffset, keyIndex));
@@ -117,6 +118,7 @@ public final class RecentValues implements AutoCloseable {
         int start = answer.getSize();
         boolean isTimeUncertain = reader.readBoolean();
         CompactValues.expandValues(reader, eventTime, answer);
+        answer.writeBytes(reader.getArray(), reader.getOffset(), reader.getRemaining());
         if (isTimeUncertain) {
             AggregateValues.markAllIncomplete(answer, start);
         }
@@ -228,13 +230,14 @@ public final class RecentValues implements AutoCloseable {
         return false;
     }
 
-    /** Leaves {@link #reader} at the values of the key. */
+    /** Leaves {@link #reader} with the values of the key. */
     private boolean trySeekKey(int keyIndex) {
         reader.wrap(event.getArray(), 0, event.getSize());
         while (reader.hasRemaining()) {
             boolean isFound = reader.readVarInt() == keyIndex;
             int length = reader.readVarInt();
             if (isFound) {
+                reader.wrap(event.getArray(), reader.getOffset(), length);
                 return true;
             }
             reader.skipBytes(length);

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.processor.change;
 
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
+import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.window.TimeWindow;
@@ -39,6 +40,29 @@ record DeletedEvents(
                     SchemaProgress.Expiry expiry = partition.expiries().get(declared.id());
                     return window.getCutoff(expiry.asOf()) < expiry.expiredTime();
                 });
+    }
+
+    /**
+     * Returns whether {@code window} may cover an erased event, which a secondary key counts and a backfill omits. Only the
+     * partitions' reports tell, and one of release 0.4.0 cannot rule it out.
+     */
+    boolean coversErasedEvents(TimeWindow window, KeyDefinition key) {
+        int streamId = key.streamId();
+        return key.isSecondary()
+                && partitions.stream()
+                        .filter(partition -> streamId < partition.expiries().size())
+                        .anyMatch(partition -> {
+                            if (partition.erasedTimes().isEmpty()) {
+                                return true;
+                            }
+                            long erasedTime = partition.erasedTimes().get(streamId);
+                            return erasedTime != SchemaProgress.NO_ERASURE
+                                    && erasedTime
+                                            > window.getCutoff(partition
+                                                    .expiries()
+                                                    .get(streamId)
+                                                    .asOf());
+                        });
     }
 
     /** Allows 1 ms per event of a partition, less the time by which a backfill delays deletion. */

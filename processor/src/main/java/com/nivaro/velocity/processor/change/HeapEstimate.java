@@ -66,7 +66,9 @@ public final class HeapEstimate {
                     ("the schema can need %s MiB of JVM heap on a node with %s replicas, above the limit of %s MiB, which is half"
                                     + " of the heap; declare fewer aggregates or keys, change fewer at a time, or raise -Xmx on every node")
                             .formatted(
-                                    (replicaCount * replicaBytes) >> 20, replicaCount, (heapBytes / HEAP_DIVISOR) >> 20));
+                                    (replicaCount * replicaBytes) >> 20,
+                                    replicaCount,
+                                    (heapBytes / HEAP_DIVISOR) >> 20));
         }
     }
 

@@ -15,6 +15,7 @@ import com.nivaro.velocity.protocol.SchemaProgress;
 import com.nivaro.velocity.protocol.SchemaRisk;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -107,7 +108,11 @@ public final class SchemaEffects {
     }
 
     private void checkAddedAggregates(KeyDefinition key, StreamDefinition stream) {
-        List<Column> existing = KeyWindows.listColumns(before.getHistory().listAggregates(key));
+        Set<Column> existing =
+                new HashSet<>(KeyWindows.listColumns(before.getHistory().listAggregates(key)));
+        List<Column> kept = KeyWindows.listColumns(after.getHistory().listAggregates(key)).stream()
+                .filter(existing::contains)
+                .toList();
         for (AggregateDefinition aggregate : key.aggregates()) {
             boolean isAwaited = after.listAwaitedKeys().stream()
                     .anyMatch(awaited -> awaited.streamId() == key.streamId()
@@ -116,13 +121,23 @@ public final class SchemaEffects {
             boolean lacksEvents = !existing.containsAll(Column.listColumns(aggregate))
                     || (isAwaited && hasIncompleteColumn(key, aggregate));
             if (lacksEvents && hasEvents(stream)) {
-                describeCompletion(qualifyName(stream, key, aggregate), aggregate, stream, isAwaited);
+                boolean awaitsErasedEvents = deletedEvents.coversErasedEvents(aggregate.window(), key)
+                        && Column.listColumns(aggregate).stream()
+                                .anyMatch(column -> !existing.contains(column)
+                                        && kept.stream().anyMatch(column::canCombineWith));
+                describeCompletion(
+                        qualifyName(stream, key, aggregate), aggregate, stream, isAwaited, awaitsErasedEvents);
             }
         }
     }
 
+    /** {@code awaitsErasedEvents} predicts {@code SchemaApplier#findErasedTime}. */
     private void describeCompletion(
-            String name, AggregateDefinition aggregate, StreamDefinition stream, boolean isAwaited) {
+            String name,
+            AggregateDefinition aggregate,
+            StreamDefinition stream,
+            boolean isAwaited,
+            boolean awaitsErasedEvents) {
         boolean isLifetime = aggregate.window() instanceof TimeWindow.Lifetime;
         boolean backfills = after.getSource().backfills() || (isAwaited && switchesAtOnce());
         boolean lacksStoredEvents = deletedEvents.coversDeletedEvents(aggregate.window(), stream)
@@ -131,6 +146,11 @@ public final class SchemaEffects {
                                 || deletedEvents.mayDeleteBeforeBackfillEnds(stream)));
         if (isLifetime && lacksStoredEvents) {
             addEffect(SchemaRisk.INCOMPLETE_AGGREGATES, "%s can never be complete: retention has deleted events", name);
+        } else if (isLifetime && awaitsErasedEvents) {
+            addEffect(
+                    SchemaRisk.INCOMPLETE_AGGREGATES,
+                    "%s can never be complete if a key has been erased: an older count or sum of its window has those events, and a backfill omits them; drop that one first, and add both together",
+                    name);
         } else if (isLifetime && isAwaited && !backfills) {
             addEffect(
                     SchemaRisk.INCOMPLETE_AGGREGATES,
@@ -139,9 +159,15 @@ public final class SchemaEffects {
         } else {
             String completion = lacksStoredEvents && backfills
                     ? "its window has passed the events that retention has deleted"
-                    : backfills
-                            ? "the backfill ends"
-                            : isLifetime ? "a backfill" : "its window has passed the stored events, or a backfill";
+                    : awaitsErasedEvents
+                            ? backfills
+                                    ? "the backfill ends and its window has passed the last erasure"
+                                    : "its window has passed the stored events"
+                            : backfills
+                                    ? "the backfill ends"
+                                    : isLifetime
+                                            ? "a backfill"
+                                            : "its window has passed the stored events, or a backfill";
             addEffect(
                     null,
                     isAwaited && !switchesAtOnce() ? "the switch waits for %s until %s" : "%s is incomplete until %s",
@@ -154,18 +180,26 @@ public final class SchemaEffects {
     }
 
     private void checkDroppedAggregates(KeyDefinition key, StreamDefinition declared) {
-        List<Column> remaining =
-                KeyWindows.listColumns(declared.keys().get(key.index()).aggregates());
+        Set<Column> remaining = new HashSet<>(
+                KeyWindows.listColumns(declared.keys().get(key.index()).aggregates()));
         for (AggregateDefinition aggregate : key.aggregates()) {
             if (!remaining.containsAll(Column.listColumns(aggregate)) && hasEvents(declared)) {
                 boolean isLoss = deletedEvents.exceedsRetention(aggregate.window(), declared)
                         || deletedEvents.coversDeletedEvents(aggregate.window(), declared);
-                addEffect(
-                        isLoss ? SchemaRisk.AGGREGATE_LOSS : null,
-                        isLoss
-                                ? "the values of %s are deleted, and no backfill can restore them: its window exceeds the retention, or covers expired events"
-                                : "the values of %s are deleted, and a backfill can restore them",
-                        qualifyName(declared, key, aggregate));
+                String name = qualifyName(declared, key, aggregate);
+                if (isLoss) {
+                    addEffect(
+                            SchemaRisk.AGGREGATE_LOSS,
+                            "the values of %s are deleted, and no backfill can restore them: its window exceeds the retention, or covers expired events",
+                            name);
+                } else if (deletedEvents.coversErasedEvents(aggregate.window(), key)) {
+                    addEffect(
+                            SchemaRisk.AGGREGATE_LOSS,
+                            "the values of %s are deleted, and no backfill can restore them: its window may cover erased events",
+                            name);
+                } else {
+                    addEffect(null, "the values of %s are deleted, and a backfill can restore them", name);
+                }
             }
         }
     }

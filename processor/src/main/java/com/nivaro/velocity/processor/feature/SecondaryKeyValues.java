@@ -16,7 +16,7 @@ public record SecondaryKeyValues(PartitionWindows windows) {
         }
     }
 
-    /** Writes the {@code aggregates} at {@code asOf}, which is at least the log time. Returns false if the schema lacks the key, or its value is erased. */
+    /** Writes the {@code aggregates} and hash ids at {@code asOf}, which is at least the log time. Returns false if the schema lacks the key, or its value is erased. */
     public boolean tryWriteValues(SecondaryKeyQuery query, long asOf, ByteWriter answer) {
         KeyWindows key = query.findWindows(windows);
         if (key == null || windows.isErased(key, query.value(), 0)) {
@@ -24,6 +24,7 @@ public record SecondaryKeyValues(PartitionWindows windows) {
         }
         key.loadTotals(query.value(), 0, query.value().length, asOf);
         key.writeTotals(answer);
+        key.writeHashIds(answer);
         return true;
     }
 }

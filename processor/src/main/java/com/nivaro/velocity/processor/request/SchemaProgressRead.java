@@ -17,6 +17,7 @@ import com.nivaro.velocity.protocol.SchemaProgress;
 import com.nivaro.velocity.protocol.SchemaReadiness;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,8 @@ public record SchemaProgressRead(PartitionWindows windows, RetentionHorizon hori
                                         asOf,
                                         horizon.getExpiredTime(stream, asOf),
                                         windows.getStatistics(stream.id()).getEarliestTime()))
-                                .toList())
+                                .toList(),
+                        Arrays.stream(windows.computeErasedTimes()).boxed().toList())
                 .write(answer);
     }
 

@@ -5,6 +5,7 @@ import com.nivaro.velocity.processor.definition.FieldDefinition;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -52,6 +53,20 @@ public final class HashAggregates {
                                 .formatted(aggregate.name(), declared.name()));
             }
         }
+    }
+
+    /** Returns the list of the {@code var} ids of the present aggregates that return hashes, or nothing if none returns strings. */
+    public static byte[] encodeHashIds(KeyDefinition key) {
+        if (key.aggregates().stream().noneMatch(HashAggregates::returnsText)) {
+            return new byte[0];
+        }
+        List<Integer> ids = key.aggregates().stream()
+                .filter(aggregate -> returnsText(aggregate) && returnsHash(aggregate))
+                .map(aggregate -> key.aggregateNames().indexOf(aggregate.name()))
+                .toList();
+        return new ByteWriter()
+                .writeList(ids, (id, out) -> out.writeVarLong(id))
+                .toByteArray();
     }
 
     public static boolean returnsText(AggregateDefinition aggregate) {

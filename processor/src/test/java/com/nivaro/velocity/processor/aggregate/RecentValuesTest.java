@@ -89,6 +89,7 @@ class RecentValuesTest {
             recent.endEvent();
             ByteWriter values = new ByteWriter();
             card.writeTotals(values);
+            card.writeHashIds(values);
             if (isTimeUncertain) {
                 AggregateValues.markAllIncomplete(values, 0);
             }

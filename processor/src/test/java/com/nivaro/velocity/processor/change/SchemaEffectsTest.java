@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -162,6 +163,64 @@ class SchemaEffectsTest {
             assertThat(new SchemaEffects(pending, replacement, Set.of(), List.of(progress)).getEffects())
                     .filteredOn(effect -> effect.risk() == SchemaRisk.INCOMPLETE_AGGREGATES)
                     .hasSize(isRefused ? 1 : 0);
+        }
+    }
+
+    /** The merchant always has a count of {@code window}. A card was erased {@code ageMinutes} ago, unless that is negative. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            merchant | lifetime | sum | count | 999 | AGGREGATE_LOSS        | its window may cover erased events
+            merchant | 1h       | max | count | 30  | AGGREGATE_LOSS        | its window may cover erased events
+            merchant | 1h       | sum | count | 61  | NONE                  | a backfill can restore them
+            merchant | lifetime | sum | count | -1  | NONE                  | a backfill can restore them
+            card     | lifetime | sum | count | 1   | NONE                  | a backfill can restore them
+            merchant | lifetime | count | sum | 999 | INCOMPLETE_AGGREGATES | can never be complete
+            merchant | 1h       | count | sum | 30  | NONE                  | its window has passed the last erasure
+            merchant | lifetime | count | max | 30  | NONE                  | until the backfill ends
+            merchant | lifetime | count | sum | -1  | NONE                  | until the backfill ends
+            """)
+    void namesTheRiskAfterAnErasure(
+            String key,
+            String window,
+            String oldFunction,
+            String newFunction,
+            long ageMinutes,
+            String expectedRisk,
+            String expectedText) {
+        UnaryOperator<String> formatSchema =
+                function -> """
+                streams:
+                  charges:
+                    fields: {card: string, merchant: string, amount: int}
+                    primary_key: card
+                    aggregates: {%s: {events: {function: count, window: %s}, %s: {function: %3$s, window: %2$s%s}}}
+                """.formatted(key, window, function, function.equals("count") ? "" : ", field: amount");
+        Schema before = Schema.parse(formatSchema.apply(oldFunction), "old.yaml");
+        Schema after = before.parseSuccessor(new SchemaSource(formatSchema.apply(newFunction), true), "new.yaml");
+        try (TestReplica replica = new TestReplica(before, 0, 1, 1)) {
+            replica.executeWrite(
+                    FrameType.APPEND,
+                    new Requests(before, 0).encodeAppend("e", "c", TIME, Map.of("merchant", "m", "amount", 1)),
+                    TIME);
+            if (ageMinutes >= 0) {
+                replica.executeWrite(
+                        FrameType.ERASE,
+                        new ByteWriter()
+                                .writeVarLong(0)
+                                .writeBytes(Requests.encodeText("c"))
+                                .toByteArray(),
+                        TIME);
+            }
+            SchemaProgress progress = SchemaProgress.read(replica.executeRead(
+                    FrameType.READ_SCHEMA_PROGRESS, new byte[0], TIME + Math.max(0, ageMinutes) * 60_000));
+
+            assertThat(new SchemaEffects(before, after, Set.of(), List.of(progress)).getEffects())
+                    .singleElement()
+                    .satisfies(effect -> {
+                        assertThat(effect.risk())
+                                .isEqualTo(expectedRisk.equals("NONE") ? null : SchemaRisk.valueOf(expectedRisk));
+                        assertThat(effect.description()).contains(expectedText);
+                    });
         }
     }
 

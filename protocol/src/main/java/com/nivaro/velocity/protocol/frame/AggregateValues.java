@@ -115,6 +115,18 @@ public final class AggregateValues {
         };
     }
 
+    /** Like {@link #read}, without decoding the value. */
+    public static void skipValue(ByteReader reader) {
+        tryReadTag(reader, TAG_INCOMPLETE);
+        if (tryReadLongTag(reader)) {
+            reader.readSignedVarLong();
+        } else if (tryReadTag(reader, TAG_TEXT)) {
+            PackedText.skip(reader);
+        } else {
+            read(reader);
+        }
+    }
+
     private static boolean tryReadTag(ByteReader reader, int tag) {
         boolean isNext = reader.hasRemaining() && reader.getArray()[reader.getOffset()] == tag;
         if (isNext) {

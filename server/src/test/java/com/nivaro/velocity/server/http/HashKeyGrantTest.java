@@ -34,8 +34,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -64,6 +66,7 @@ class HashKeyGrantTest {
                     last_party: {function: last, field: merchant, window: 5m}
                   merchant: {last_card: {function: last, field: card, window: 5m}}
                   merchant_card: {count_5m: {function: count, window: 5m}}
+                feature_sets: {scorer: {keys: [card]}}
                 decisions:
                   verify:
                     target: event
@@ -226,6 +229,9 @@ class HashKeyGrantTest {
         keyless.append(STREAM, createEvent("e1", "4017", uuid));
         keyless.append(STREAM, createEvent("e2", "4017", "second"), excluding);
 
+        keyless.append(STREAM, createEvent("e1", "4018", uuid));
+        assertThat(readLastPartyFeature("4018")).isEqualTo(uuid);
+
         SchemaSource next = new SchemaSource(SCHEMA.replace("field: merchant", "field: holder"), true);
         keyless.submitMetadataCommand(
                 new MetadataCommand.ApplySchema(1, "next.yaml", next, Set.of(SchemaRisk.values())), false);
@@ -239,6 +245,9 @@ class HashKeyGrantTest {
                         .getString("last_party"))
                 .as("a replayed clear value")
                 .isEqualTo(uuid);
+        assertThat(readLastPartyFeature("4018")).as("a retried clear feature").isEqualTo(uuid);
+        keyless.append(STREAM, createEvent("e1", "4019", "first"));
+        assertThat(readLastPartyFeature("4019")).isEqualTo(holderHash);
 
         keyless.append(STREAM, createEvent("e2", "4001", "second"), excluding);
         keyless.submitMetadataCommand(
@@ -256,6 +265,16 @@ class HashKeyGrantTest {
                         .getString("last_party"))
                 .as("a replayed hash")
                 .isEqualTo(holderHash);
+        assertThat(readLastPartyFeature("4019")).as("a retried hash feature").isEqualTo(holderHash);
+    }
+
+    /** Every call after the first for a card is a retry. */
+    private static @Nullable String readLastPartyFeature(String card) {
+        AppendResult result = keyless.append(
+                STREAM, createEvent("scored", card, "second"), AppendOptions.DEFAULTS.withFeatureSet("scorer"));
+        return Objects.requireNonNull(result.features().get("card"))
+                .aggregates()
+                .getString("last_party");
     }
 
     @Test
