@@ -119,7 +119,7 @@ class ReplayCommandTest {
     }
 
     @Test
-    void omitsOnlyTheRowsWithASumBeyond64Bits() throws IOException {
+    void writesASumBeyond64BitsOrNoFile() throws IOException {
         CommandResult result = replay("", "events.csv", """
                 id,time,card,amount
                 e1,2023-11-14T10:00:00Z,large,9223372036854775807
@@ -129,10 +129,17 @@ class ReplayCommandTest {
                 e5,2023-11-14T11:00:01Z,large,1
                 """);
 
-        assertThat(result.exitStatus()).isOne();
-        assertThat(result.output())
-                .startsWith("4 events (0 declined), 0 decisions, 0 changed outcomes, 0 duplicate, 1 rejected");
-        assertThat(readColumns("id", "card__spend")).containsExactly("e1 0", "e2 " + Long.MAX_VALUE, "e4 0", "e5 7");
+        assertThat(result.getOutput())
+                .startsWith("5 events (0 declined), 0 decisions, 0 changed outcomes, 0 duplicate, 0 rejected");
+        assertThat(readColumns("id", "card__spend"))
+                .containsExactly("e1 0", "e2 " + Long.MAX_VALUE, "e3 18446744073709551614", "e4 0", "e5 7");
+        String arguments = formatArguments("", directory.resolve("events.csv"));
+        runCommand(arguments, "--output", directory.resolve("features.csv")).getOutput();
+        assertThat(directory.resolve("features.csv")).content().contains(",18446744073709551614,");
+        assertThat(runCommand(arguments, "--output", directory.resolve("features.parquet"))
+                        .getError())
+                .contains("card__spend exceeds the 64 bits of its Parquet column");
+        assertThat(directory.resolve("features.parquet")).doesNotExist();
     }
 
     @Test

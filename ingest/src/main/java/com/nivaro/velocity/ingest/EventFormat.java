@@ -9,6 +9,7 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.frame.RecordedOutcome;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -180,6 +181,11 @@ public final class EventFormat {
         return columnNames;
     }
 
+    /** Returns the names of the stream's mutable fields, whether or not they are columns. */
+    public List<String> listMutableNames() {
+        return stream.fields().stream().filter(Field::mutable).map(Field::name).toList();
+    }
+
     /** Returns the index of the column that {@code option} names, or throws {@link IllegalArgumentException}. */
     public int getColumn(String option, String name) {
         int column = columnNames.indexOf(name);
@@ -200,22 +206,26 @@ public final class EventFormat {
     }
 
     /** Returns whether a JSON number in {@code column} must be an integer, because its digits become a string. */
-    boolean needsExactDigits(int column) {
+    public boolean needsExactDigits(int column) {
         return columns[column].type() == FieldType.STRING
                 && !valueFormat.strings().isVerbatim();
     }
 
     /** Returns whether a point in {@code column} is read as a thousands separator. */
-    boolean hasDecimalComma(int column) {
+    public boolean hasDecimalComma(int column) {
         return valueFormat.integers().decimalSeparator() == ','
                 && valueFormat.integers().decimalsByName().containsKey(columns[column].name());
     }
 
     /** Returns whether the spaces around a value of {@code column} are part of it. */
     public boolean keepsSpaces(int column) {
+        return isVerbatim(column) && !valueFormat.strings().trims();
+    }
+
+    /** Returns whether {@code column} is a string that is taken as it is written. */
+    public boolean isVerbatim(int column) {
         return columns[column].type() == FieldType.STRING
-                && valueFormat.strings().isVerbatim()
-                && !valueFormat.strings().trims();
+                && valueFormat.strings().isVerbatim();
     }
 
     public @Nullable String[] createRow() {
@@ -224,11 +234,16 @@ public final class EventFormat {
 
     /** Returns a string, a long, a boolean or null for each column. {@code isCsv} tells where {@code row} is from. */
     public @Nullable Object[] parseRow(@Nullable String[] row, boolean isCsv) {
+        return parseRow(row, _ -> isCsv);
+    }
+
+    /** {@code isCell} tells for each column whether its text is from a CSV cell, which has no type. */
+    public @Nullable Object[] parseRow(@Nullable String[] row, IntPredicate isCell) {
         @Nullable Object[] values = new Object[row.length];
         for (int column = 0; column < row.length; column++) {
             String text = row[column];
             if (text != null) {
-                values[column] = parseColumn(column, text, isCsv);
+                values[column] = parseColumn(column, text, isCell.test(column));
             }
         }
         return values;

@@ -32,6 +32,11 @@ public record ValueFormat(TimeFormat times, IntegerFormat integers, TextFormat s
         return field.type() == FieldType.INT ? integers.parseInteger(name, scalar) : times.parseMillis(name, scalar);
     }
 
+    /** Returns a format that takes strings as they are written, as those of an export must be. */
+    public ValueFormat withVerbatimStrings() {
+        return new ValueFormat(times, integers, new TextFormat(strings.nullValues(), strings.trims(), true));
+    }
+
     /** Returns an id or the value of a key, which cannot be absent. */
     public String parseKey(String name, String text) {
         if (parseValue(new Field(name, FieldType.STRING, true, false), text, true, false) instanceof String key) {

@@ -4,13 +4,17 @@ import com.nivaro.velocity.client.Futures;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.ingest.EventFormat;
 import com.nivaro.velocity.ingest.RetryPolicy;
+import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 
 /** Reads the schema for a command that would otherwise refuse or drop what a node that is cut off does not know. */
 record ConfirmedSchema(VelocityClient client, Duration timeout) {
+    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
     SchemaDescriptor readSchema() {
         return Futures.getResult(client.refreshSchemaAsync(timeout));
     }
@@ -23,6 +27,21 @@ record ConfirmedSchema(VelocityClient client, Duration timeout) {
             } catch (VelocityException failure) {
                 retries.recordFailure(failure);
             }
+        }
+    }
+
+    /** Returns the whole schema, in the version of {@code confirmed} or a later one. A node's copy can be behind for a moment. */
+    Schema waitForDefinitions(SchemaDescriptor confirmed, RetryPolicy retries) {
+        while (true) {
+            try {
+                Schema schema = Schema.parseHistory(client.getMetadata().schemas());
+                if (schema.getVersion() >= confirmed.version()) {
+                    return schema;
+                }
+            } catch (VelocityException failure) {
+                retries.recordFailure(failure);
+            }
+            LockSupport.parkNanos(RETRY_DELAY.toNanos());
         }
     }
 

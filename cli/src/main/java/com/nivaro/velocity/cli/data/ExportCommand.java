@@ -14,6 +14,7 @@ import com.nivaro.velocity.offline.export.ExportPosition;
 import com.nivaro.velocity.offline.export.Exporter;
 import com.nivaro.velocity.offline.export.HistorySource;
 import com.nivaro.velocity.offline.export.StoreSource;
+import com.nivaro.velocity.offline.table.Column;
 import com.nivaro.velocity.offline.table.TableFile;
 import com.nivaro.velocity.offline.table.TableFormat;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
@@ -123,6 +124,7 @@ public final class ExportCommand implements Callable<Integer> {
             SchemaDescriptor schema = schemas.waitForSchema(retries);
             writeFile(
                     schema,
+                    schemas.waitForDefinitions(schema, retries),
                     reader.getHashPrefix(streamName),
                     "cluster " + reader.getLayout().getClusterId(),
                     (_, export) -> export.apply(source));
@@ -136,6 +138,7 @@ public final class ExportCommand implements Callable<Integer> {
             String hashPrefix = findHashPrefix(backup, schema.getStreams().get(getStreamId(schema.getDescriptor())));
             writeFile(
                     schema.getDescriptor(),
+                    schema,
                     hashPrefix,
                     "backup " + backup.getSummary().id(),
                     (file, export) -> {
@@ -173,7 +176,8 @@ public final class ExportCommand implements Callable<Integer> {
                 .formatHash("");
     }
 
-    private void writeFile(SchemaDescriptor schema, String hashPrefix, String sourceName, SourceUser sourceUser)
+    private void writeFile(
+            SchemaDescriptor schema, Schema definitions, String hashPrefix, String sourceName, SourceUser sourceUser)
             throws IOException {
         var options = new Exporter.Options(
                 getStreamId(schema),
@@ -183,7 +187,14 @@ public final class ExportCommand implements Callable<Integer> {
         if (options.fromTime() < 0 || options.fromTime() > options.toTime()) {
             throw new IllegalArgumentException("--from must be from 1970 on, and not after --to");
         }
-        var columns = new ExportColumns(schema.streams().get(options.streamId()), hashPrefix);
+        // A partial file keeps its columns. Its rows precede every later version of the schema.
+        String earlierDescription = output.findDescription();
+        var columns = new ExportColumns(
+                schema.streams().get(options.streamId()),
+                definitions.getDeclaredStreams().get(options.streamId()),
+                hashPrefix,
+                options.fromTime(),
+                name -> earlierDescription == null || Column.isListed(name, earlierDescription));
         TableFormat format = output.getFormatName().createFormat(columns.getColumns());
         String description = List.of(
                         sourceName, streamName, options.fromTime(), options.toTime(), hashPrefix, columns.getColumns())
@@ -195,14 +206,16 @@ public final class ExportCommand implements Callable<Integer> {
             }
             ExportPosition end = sourceUser.useSource(
                     file,
-                    source -> new Exporter(source, options, columns, format, file, this::reportProgress).exportRows());
+                    source -> new Exporter(
+                                    source, options, columns, format, file, this::reportProgress, System.err::println)
+                            .exportRows());
             output.printResult(
                     JsonMapper.shared()
                             .createObjectNode()
                             .put("event_count", end.eventCount())
                             .put("decision_count", end.decisionCount()),
                     formatCounts(end),
-                    end.eventCount() - earlierEventCount,
+                    Math.max(0, end.eventCount() - earlierEventCount),
                     file.completeFile(),
                     cluster.isJson());
         }

@@ -5,10 +5,15 @@ import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.ingest.EventFormat;
 import com.nivaro.velocity.ingest.IngestCounts;
 import com.nivaro.velocity.ingest.RetryPolicy;
+import com.nivaro.velocity.ingest.ValueFormat;
+import com.nivaro.velocity.ingest.file.ExportLayout;
 import com.nivaro.velocity.ingest.file.FileImporter;
 import com.nivaro.velocity.ingest.file.ImportOptions;
+import com.nivaro.velocity.offline.input.ExportCells;
+import com.nivaro.velocity.offline.input.ImportableExport;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.storage.backup.StagingDirectory;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -61,17 +66,53 @@ public final class ImportCommand extends ClientCommand {
     protected Output sendRequests(VelocityClient client) {
         ConfirmedSchema schema = new ConfirmedSchema(client, getTimeout());
         RetryPolicy retries = new RetryPolicy(System.err::println);
-        EventFormat format = createFormat(schema.waitForSchema(retries));
-        boolean isStandardInput = file.toString().equals("-");
-        if (Files.isDirectory(file)) {
-            throw new IllegalArgumentException(file + " is a directory");
+        SchemaDescriptor descriptor = schema.waitForSchema(retries);
+        EventFormat format = createFormat(descriptor, ingest.createValueFormat());
+        ImportOptions options = fileOptions.createOptions(maxRowsPerSecond);
+        Runnable confirmSchema = () -> schema.waitForSchema(retries);
+        try (var source = new InputSource(file)) {
+            ExportLayout layout = ExportLayout.findLayout(source.getStream(), options);
+            if (layout == null) {
+                long sizeBytes = source.isRegularFile() ? Files.size(file) : 0;
+                return importRows(client, format, options, source.getStream(), sizeBytes, confirmSchema);
+            }
+            try (var staging = new StagingDirectory()) {
+                Path export = source.provideFile(staging.getPath().resolve("input"));
+                ValueFormat values = ingest.createValueFormat().withVerbatimStrings();
+                if (!values.integers().decimalsByName().isEmpty()) {
+                    throw new IllegalArgumentException("--decimals does not apply to an export");
+                }
+                new ImportableExport(
+                                EventFormat.getStream(descriptor, format.getStreamName()),
+                                values,
+                                fileOptions.hasMutableValues())
+                        .requirePlainEvents(ExportCells.fromText(export, layout, options));
+                return importRows(
+                        client,
+                        createFormat(descriptor, values),
+                        options,
+                        Files.newInputStream(export),
+                        Files.size(export),
+                        confirmSchema);
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
         }
+    }
+
+    /** It closes {@code content}. {@code sizeBytes} is 0 for a pipe. */
+    private Output importRows(
+            VelocityClient client,
+            EventFormat format,
+            ImportOptions options,
+            InputStream content,
+            long sizeBytes,
+            Runnable confirmSchema)
+            throws IOException {
         try (BoundedInputStream input = BoundedInputStream.builder()
-                .setInputStream(confirmSchemaAfterReads(
-                        isStandardInput ? System.in : Files.newInputStream(file), () -> schema.waitForSchema(retries)))
+                .setInputStream(confirmSchemaAfterReads(content, confirmSchema))
                 .get()) {
-            Reporter reporter = new Reporter(input, isStandardInput ? 0 : Files.size(file));
-            ImportOptions options = fileOptions.createOptions(maxRowsPerSecond);
+            Reporter reporter = new Reporter(input, sizeBytes);
             FileImporter importer = new FileImporter(
                     event -> client.appendAsync(format.getStreamName(), event),
                     client::getSchema,
@@ -81,16 +122,14 @@ public final class ImportCommand extends ClientCommand {
             return isDryRun
                     ? reporter.createPreview(importer.previewRows(input, PREVIEW_ROW_COUNT))
                     : reporter.createOutput(importer.importRows(input));
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
         }
     }
 
-    private EventFormat createFormat(SchemaDescriptor schema) {
+    private EventFormat createFormat(SchemaDescriptor schema, ValueFormat values) {
         if (fileOptions.hasMutableValues() && ingest.hasDecision() && !hasRecordedOutcomes) {
             throw new IllegalArgumentException("--mutable-values with --decision needs --recorded-outcomes");
         }
-        EventFormat format = fileOptions.addColumns(ingest.createFormat(schema));
+        EventFormat format = fileOptions.addColumns(ingest.createFormat(schema, values));
         return hasRecordedOutcomes ? format.withRecordedOutcomes() : format;
     }
 

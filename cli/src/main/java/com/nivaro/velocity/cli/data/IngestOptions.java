@@ -1,6 +1,7 @@
 package com.nivaro.velocity.cli.data;
 
 import com.nivaro.velocity.ingest.EventFormat;
+import com.nivaro.velocity.ingest.ValueFormat;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -30,8 +31,15 @@ final class IngestOptions {
         return decision != null;
     }
 
+    ValueFormat createValueFormat() {
+        return values.createFormat(decimals.createFormat());
+    }
+
     EventFormat createFormat(SchemaDescriptor schema) {
-        return new EventFormat(
-                schema, stream, values.createFormat(decimals.createFormat()), decision, rejectsLateEvents);
+        return createFormat(schema, createValueFormat());
+    }
+
+    EventFormat createFormat(SchemaDescriptor schema, ValueFormat valueFormat) {
+        return new EventFormat(schema, stream, valueFormat, decision, rejectsLateEvents);
     }
 }

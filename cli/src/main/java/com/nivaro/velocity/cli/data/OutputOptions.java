@@ -49,6 +49,12 @@ final class OutputOptions {
         return name;
     }
 
+    /** Returns the description of the partial file that {@link #openFile} would continue, or null. */
+    @Nullable
+    String findDescription() throws IOException {
+        return overwrites ? null : TableFile.findDescription(file);
+    }
+
     /** Continues a partial file that has {@code description}, unless that is null. */
     TableFile openFile(TableFormat tableFormat, @Nullable String description) throws IOException {
         if (Files.exists(file) && !overwrites) {

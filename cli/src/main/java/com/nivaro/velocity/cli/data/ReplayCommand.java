@@ -2,8 +2,12 @@ package com.nivaro.velocity.cli.data;
 
 import com.nivaro.velocity.client.internal.codec.ValueHasher;
 import com.nivaro.velocity.ingest.EventFormat;
+import com.nivaro.velocity.ingest.ValueFormat;
+import com.nivaro.velocity.ingest.file.ExportLayout;
 import com.nivaro.velocity.ingest.file.ImportOptions;
-import com.nivaro.velocity.offline.replay.ExportFile;
+import com.nivaro.velocity.offline.input.ExportCells;
+import com.nivaro.velocity.offline.parquet.ParquetTable;
+import com.nivaro.velocity.offline.replay.ExportReplay;
 import com.nivaro.velocity.offline.replay.FeatureColumns;
 import com.nivaro.velocity.offline.replay.ImportableFile;
 import com.nivaro.velocity.offline.replay.Replay;
@@ -22,12 +26,12 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.hashing.StreamHashing;
 import com.nivaro.velocity.server.config.ClusterSecret;
 import com.nivaro.velocity.server.config.TextFiles;
-import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -44,6 +48,10 @@ import tools.jackson.databind.node.ObjectNode;
         description = "Write the features and the outcome that each event of a file would have had. Needs no cluster.")
 public final class ReplayCommand implements Callable<Integer> {
     private static final int MAX_PRINTED_REJECTION_COUNT = 1_000;
+    private static final Duration DEFAULT_LATENESS = Duration.ofMinutes(1);
+
+    /** A scorer retries for this long, and has then been served the features of the log time. */
+    private static final Duration DEFAULT_GUARDED_LATENESS = Duration.ofMinutes(5);
 
     @Parameters(
             index = "0",
@@ -79,8 +87,9 @@ public final class ReplayCommand implements Callable<Integer> {
     @Option(
             names = "--max-lateness",
             paramLabel = "DURATION",
-            description = "How far a row may be behind an earlier one (default: 1m).")
-    private Duration maxLateness = Duration.ofMinutes(1);
+            description =
+                    "How far a row may be behind an earlier one, or an exported event behind its log time (default: 1m; 5m for an exported event with a guard).")
+    private @Nullable Duration maxLateness;
 
     @Option(
             names = "--secret-file",
@@ -111,68 +120,74 @@ public final class ReplayCommand implements Callable<Integer> {
         int guardIndex = findGuardIndex(stream);
         ValueHasher hasher = createHasher(stream);
         TableFormat format = output.getFormatName().createFormat(new FeatureColumns(stream, keys, "").getColumns());
-        try (BufferedInputStream input = openInput()) {
-            RowSource source = createSource(input, schema, stream);
-            try (TableFile file = output.openFile(format, null)) {
-                var options = new ReplayOptions(
-                        schema,
-                        stream,
-                        keys,
-                        guardIndex,
-                        keepsOutcomes,
-                        hasher,
-                        maxLateness.toMillis(),
-                        file.getWorkDirectory());
-                ReplayCounts counts;
-                try (var replay = new Replay(options, source, format, file, new Reporter())) {
-                    counts = replay.replayRows();
-                } catch (IOException | RuntimeException failure) {
-                    file.deletePartialFiles();
-                    throw failure;
-                }
-                output.printResult(
-                        describeCounts(counts), formatCounts(counts), counts.eventCount(), file.completeFile(), isJson);
-                return counts.rejectedCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
-            }
-        }
-    }
-
-    private BufferedInputStream openInput() throws IOException {
-        if (Files.isDirectory(inputFile)) {
-            throw new IllegalArgumentException(inputFile + " is a directory");
-        }
         if (Files.exists(inputFile)
                 && Files.exists(output.getFile())
                 && Files.isSameFile(inputFile, output.getFile())) {
             throw new IllegalArgumentException("--output must not be INPUT");
         }
-        return new BufferedInputStream(
-                inputFile.toString().equals("-") ? System.in : Files.newInputStream(inputFile), 1 << 20);
+        try (var input = new InputSource(inputFile);
+                TableFile file = output.openFile(format, null)) {
+            var options = new ReplayOptions(
+                    schema,
+                    stream,
+                    keys,
+                    guardIndex,
+                    keepsOutcomes,
+                    hasher,
+                    Objects.requireNonNullElse(maxLateness, DEFAULT_LATENESS).toMillis(),
+                    Objects.requireNonNullElse(maxLateness, DEFAULT_GUARDED_LATENESS)
+                            .toMillis(),
+                    file.getWorkDirectory());
+            ReplayCounts counts;
+            try {
+                counts = replayInput(input, options, format, file);
+                if (counts.eventCount() == 0 && counts.rejectedCount() > 0) {
+                    throw new IllegalArgumentException("no row of the input is a valid event");
+                }
+            } catch (IOException | RuntimeException failure) {
+                file.deletePartialFiles();
+                throw failure;
+            }
+            output.printResult(
+                    describeCounts(counts), formatCounts(counts), counts.eventCount(), file.completeFile(), isJson);
+            return counts.rejectedCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+        }
     }
 
-    private RowSource createSource(BufferedInputStream input, Schema schema, StreamDefinition stream)
+    private ReplayCounts replayInput(InputSource input, ReplayOptions options, TableFormat format, TableFile file)
             throws IOException {
-        TableFormat.Name format = ExportFile.detectFormat(input);
-        if (format == TableFormat.Name.PARQUET && !Files.isRegularFile(inputFile)) {
-            throw new IllegalArgumentException("a Parquet INPUT must be a regular file");
-        }
         ImportOptions importOptions = fileOptions.createOptions(0);
-        if (format != null) {
+        ValueFormat valueFormat = values.createFormat(decimals.createFormat());
+        Path copy = file.getWorkDirectory().resolve("input");
+        ParquetTable table = ParquetTable.isParquet(input.getStream())
+                ? new ParquetTable(input.provideFile(copy), valueFormat.times().zone())
+                : null;
+        ExportCells export = null;
+        if (table != null && table.getColumnNames().stream().anyMatch(ExportLayout::isExportColumn)) {
+            export = ExportCells.fromTable(table);
+        } else if (table == null) {
+            ExportLayout layout = ExportLayout.findLayout(input.getStream(), importOptions);
+            export = layout == null ? null : ExportCells.fromText(input.provideFile(copy), layout, importOptions);
+        }
+        if (export != null) {
             if (!importOptions.sourceNames().isEmpty()
                     || !importOptions.idColumnNames().isEmpty()
-                    || !decimals.createFormat().decimalsByName().isEmpty()) {
-                throw new IllegalArgumentException(
-                        "--column, --id-from and --decimals do not apply to an export or to Parquet");
+                    || !valueFormat.integers().decimalsByName().isEmpty()) {
+                throw new IllegalArgumentException("--column, --id-from and --decimals do not apply to an export");
             }
-            return new ExportFile(inputFile, input, format, stream, decisionName != null);
+            return new ExportReplay(options, export, valueFormat, format, file, new Reporter()).replayRows();
         }
         if (keepsOutcomes) {
             throw new IllegalArgumentException("--recorded-outcomes needs an export as INPUT");
         }
-        var eventFormat = new EventFormat(
-                schema.getDescriptor(), stream.name(), values.createFormat(decimals.createFormat()), null);
-        return new ImportableFile(
-                input, schema, stream, fileOptions.addColumns(eventFormat), importOptions, System.err::println);
+        EventFormat eventFormat = fileOptions.addColumns(new EventFormat(
+                options.schema().getDescriptor(), options.stream().name(), valueFormat, null));
+        RowSource source = table == null
+                ? new ImportableFile(input.getStream(), options, eventFormat, importOptions, System.err::println)
+                : new ImportableFile(table, options, eventFormat, importOptions, System.err::println);
+        try (var replay = new Replay(options, source, format, file, new Reporter())) {
+            return replay.replayRows();
+        }
     }
 
     private StreamDefinition selectStream(Schema schema) {
@@ -275,6 +290,11 @@ public final class ReplayCommand implements Callable<Integer> {
         @Override
         public void reportProgress(ReplayCounts counts) {
             output.reportProgress(() -> formatCounts(counts));
+        }
+
+        @Override
+        public void reportMessage(String message) {
+            System.err.println(message);
         }
     }
 }

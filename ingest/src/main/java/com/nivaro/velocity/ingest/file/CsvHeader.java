@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,10 @@ import org.jspecify.annotations.Nullable;
 record CsvHeader(char separator, long lineNumber, List<String> names) {
     static final int MAX_LINE_NUMBER = 100;
 
-    private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
+    /** The line of the names of a file that is not text. */
+    static final long NO_LINE = 0;
+
+    static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
 
     /**
      * Where the columns of an {@link EventFormat} are.
@@ -111,6 +115,11 @@ record CsvHeader(char separator, long lineNumber, List<String> names) {
 
     /** Throws {@link IllegalArgumentException} if a column is missing, repeated or unknown. */
     Binding bindColumns(EventFormat format, ImportOptions options) {
+        return bindColumns(format, options, _ -> true);
+    }
+
+    /** {@code mustBeKnown} selects the cells that may be refused as unknown. */
+    Binding bindColumns(EventFormat format, ImportOptions options, IntPredicate mustBeKnown) {
         List<String> normalizedNames = listNormalizedNames();
         int[][] cellsByColumn = new int[format.getColumnNames().size()][];
         for (int column = 0; column < cellsByColumn.length; column++) {
@@ -131,7 +140,7 @@ record CsvHeader(char separator, long lineNumber, List<String> names) {
             }
         }
         int[] unusedCells = IntStream.range(0, names.size())
-                .filter(cell -> !options.ignoresUnknownColumns())
+                .filter(cell -> !options.ignoresUnknownColumns() && mustBeKnown.test(cell))
                 .filter(cell ->
                         Stream.of(cellsByColumn).flatMapToInt(Arrays::stream).noneMatch(used -> used == cell))
                 .toArray();
@@ -139,6 +148,14 @@ record CsvHeader(char separator, long lineNumber, List<String> names) {
                 .mapToObj(names::get)
                 .filter(name -> !name.isEmpty())
                 .toList();
+        for (String name : unknownNames) {
+            if (format.listMutableNames().stream().map(CsvHeader::normalizeName).anyMatch(normalizeName(name)::equals)
+                    && lineNumber == NO_LINE) {
+                throw createError(
+                        "has the column '%s' of a mutable field; set --mutable-values to read it, or --ignore-unknown-columns"
+                                .formatted(name));
+            }
+        }
         if (!unknownNames.isEmpty()) {
             throw createError(
                     "has the columns %s, which are not among %s; set --column FIELD=NAME, --column time=NAME+NAME for a separate date and time, or --ignore-unknown-columns"
@@ -185,7 +202,7 @@ record CsvHeader(char separator, long lineNumber, List<String> names) {
         return names.stream().map(CsvHeader::normalizeName).toList();
     }
 
-    private static List<String> splitLine(String line, char separator, ImportOptions options) {
+    static List<String> splitLine(String line, char separator, ImportOptions options) {
         try {
             Iterator<CsvRecord> records = CsvRowReader.parseRecords(new StringReader(line), separator, options);
             return records.hasNext()
@@ -203,6 +220,7 @@ record CsvHeader(char separator, long lineNumber, List<String> names) {
     }
 
     private IllegalArgumentException createError(String cause) {
-        return new IllegalArgumentException("the header on line %s %s".formatted(lineNumber, cause));
+        return new IllegalArgumentException(
+                lineNumber == NO_LINE ? "the input " + cause : "the header on line %s %s".formatted(lineNumber, cause));
     }
 }

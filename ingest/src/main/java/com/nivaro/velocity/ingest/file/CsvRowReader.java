@@ -29,6 +29,10 @@ final class CsvRowReader implements RowReader {
     private final ImportOptions options;
     private final List<String> cells = new ArrayList<>();
     private final BitSet strippedCells = new BitSet();
+
+    /** The columns of the current row that have a word for null as text, such as {@code ="NULL"}. */
+    private final BitSet protectedColumns = new BitSet();
+
     private final UnknownHeaderDetector unknownHeaders;
     private EventFormat format;
     private CsvHeader.Binding binding;
@@ -133,6 +137,7 @@ final class CsvRowReader implements RowReader {
             }
         }
         @Nullable String[] row = new String[binding.cellsByColumn().length];
+        protectedColumns.clear();
         for (int column = 0; column < row.length; column++) {
             for (int index : binding.cellsByColumn()[column]) {
                 if (strippedCells.get(index) && format.keepsSpaces(column)) {
@@ -143,7 +148,11 @@ final class CsvRowReader implements RowReader {
                             + " or write the cell as =\" text \" to keep it");
                 }
                 String text = convertCell(cells.get(index));
-                if (!text.isEmpty()) {
+                boolean isFormula = TextFormat.findFormulaText(cells.get(index)) != null;
+                if (isFormula && TextFormat.resemblesNull(text)) {
+                    protectedColumns.set(column);
+                }
+                if (!text.isEmpty() || (isFormula && format.isVerbatim(column))) {
                     row[column] = row[column] == null ? text : row[column] + " " + text;
                 } else if (binding.cellsByColumn()[column].length > 1) {
                     throw createInputError(
@@ -152,6 +161,11 @@ final class CsvRowReader implements RowReader {
             }
         }
         return row;
+    }
+
+    @Override
+    public boolean isCell(int column) {
+        return !protectedColumns.get(column);
     }
 
     /** A separator inside an unquoted value, or a missing one, shifts the later values to other columns. */
@@ -188,7 +202,7 @@ final class CsvRowReader implements RowReader {
 
     private boolean isValidRow() {
         try {
-            format.parseRow(readRow(), true);
+            format.parseRow(readRow(), this::isCell);
             return true;
         } catch (VelocityException _) {
             return false;

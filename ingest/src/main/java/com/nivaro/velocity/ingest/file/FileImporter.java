@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class FileImporter {
     private static final int ROWS_PER_POLL = 256;
     private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
-    private static final char REPLACEMENT_CHARACTER = 0xfffd;
 
     /** How much of the time lost in a stall a rate-limited import makes up. */
     private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -144,7 +143,17 @@ public final class FileImporter {
 
     /** Passes the values of each valid row to {@code consumer} with its line number, reports the others, and sends nothing. */
     public void visitRows(InputStream input, ObjLongConsumer<@Nullable Object[]> consumer) throws IOException {
-        RowReader reader = new RowReaders(format, options, listener::reportMessage).openReader(input);
+        visitRows(new RowReaders(format, options, listener::reportMessage).openReader(input), consumer);
+    }
+
+    /** The same for a table, with the numbers of its rows. */
+    public void visitRows(TypedTable table, ObjLongConsumer<@Nullable Object[]> consumer) throws IOException {
+        try (TableRowReader reader = new RowReaders(format, options, listener::reportMessage).openReader(table)) {
+            visitRows(reader, consumer);
+        }
+    }
+
+    private void visitRows(RowReader reader, ObjLongConsumer<@Nullable Object[]> consumer) throws IOException {
         while (reader.advanceRow()) {
             try {
                 consumer.accept(readValues(reader, new ImportedRow(reader)), reader.getLineNumber());
@@ -161,7 +170,7 @@ public final class FileImporter {
         RowReader reader = new RowReaders(format, options, _ -> {}).openReader(input);
         while (reader.advanceRow()) {
             try {
-                @Nullable Object[] values = format.parseRow(reader.readRow(), reader instanceof CsvRowReader);
+                @Nullable Object[] values = format.parseRow(reader.readRow(), reader::isCell);
                 for (int column = 0; column < values.length; column++) {
                     if (values[column] == null && format.getField(column).required()) {
                         throw EventFormat.createInputError(
@@ -244,7 +253,7 @@ public final class FileImporter {
             requireValidEncoding(column, row[column]);
         }
         timeSource.requireTime(row[EventFormat.TIME_COLUMN]);
-        return format.parseRow(row, reader instanceof CsvRowReader);
+        return format.parseRow(row, reader::isCell);
     }
 
     private @Nullable Object parseColumn(RowReader reader, @Nullable String[] row, int column) {
@@ -254,7 +263,7 @@ public final class FileImporter {
             timeSource.requireTime(text);
         }
         requirePresence(column, text);
-        return text == null ? null : format.parseColumn(column, text, reader instanceof CsvRowReader);
+        return text == null ? null : format.parseColumn(column, text, reader.isCell(column));
     }
 
     private void requirePresence(int column, @Nullable String text) {
@@ -264,7 +273,7 @@ public final class FileImporter {
     }
 
     private void requireValidEncoding(int column, @Nullable String text) {
-        if (text != null && text.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+        if (text != null && text.indexOf(RowReaders.REPLACEMENT_CHARACTER) >= 0) {
             throw EventFormat.createInputError("%s is not valid %s; set --encoding (such as windows-1252)"
                     .formatted(format.getColumnNames().get(column), options.encoding()));
         }

@@ -12,15 +12,19 @@ import org.jspecify.annotations.Nullable;
 final class JsonLinesReader implements RowReader {
     private final Reader input;
     private final ImportOptions options;
+    private final boolean allowsExportMembers;
     private final char[] buffer = new char[MAX_ROW_LENGTH];
     private EventFormat format;
     private JsonMapping mapping;
+    private int checkedPathCount;
     private int startIndex;
     private int endIndex;
     private long lineNumber;
     private String line = "";
 
-    JsonLinesReader(Reader input, EventFormat format, ImportOptions options) {
+    /** {@code allowsExportMembers} is for an input that starts like an export, which is checked as a whole. */
+    JsonLinesReader(Reader input, EventFormat format, ImportOptions options, boolean allowsExportMembers) {
+        this.allowsExportMembers = allowsExportMembers;
         this.input = input;
         this.options = options;
         bindColumns(format);
@@ -30,6 +34,7 @@ final class JsonLinesReader implements RowReader {
     public void bindColumns(EventFormat newFormat) {
         format = newFormat;
         mapping = new JsonMapping(format, options.ignoresUnknownColumns());
+        checkedPathCount = 0;
         List<String> columnNames = format.getColumnNames();
         for (int column = 0; column < columnNames.size(); column++) {
             mapping.addMember(options.getSource(columnNames.get(column)).path(), column);
@@ -74,7 +79,33 @@ final class JsonLinesReader implements RowReader {
     public @Nullable String[] readRow() {
         @Nullable String[] row = format.createRow();
         mapping.readRow(line, row);
+        for (List<String> paths = mapping.getIgnoredPaths(); checkedPathCount < paths.size(); checkedPathCount++) {
+            requireUnrelatedMember(paths.get(checkedPathCount));
+        }
         return row;
+    }
+
+    /** Throws {@link IllegalArgumentException} if ignoring the member at {@code path} would change the events. */
+    private void requireUnrelatedMember(String path) {
+        if (!allowsExportMembers && ExportLayout.isExportColumn(path)) {
+            throw new IllegalArgumentException(
+                    "line %s has the member '%s' of an export; give each export as a file of its own"
+                            .formatted(lineNumber, path));
+        }
+        List<String> columnNames = format.getColumnNames();
+        for (int column = 0; column < columnNames.size(); column++) {
+            String name = columnNames.get(column);
+            boolean isDerivedId =
+                    column == EventFormat.ID_COLUMN && !options.idColumnNames().isEmpty();
+            if (!hasSeenMember(column)
+                    && !isDerivedId
+                    && !options.sourceNames().containsKey(name)
+                    && CsvHeader.normalizeName(name).equals(CsvHeader.normalizeName(path))) {
+                throw new IllegalArgumentException(
+                        "line %1$s has the member '%2$s', but none named '%3$s'; set --column '%3$s=%2$s' to read it, or --column '%3$s=%3$s?' to skip it"
+                                .formatted(lineNumber, path, name));
+            }
+        }
     }
 
     private boolean readLine() throws IOException {

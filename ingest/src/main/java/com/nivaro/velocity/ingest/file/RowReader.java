@@ -26,6 +26,11 @@ interface RowReader {
     /** Reads the columns of {@code format} from now on. */
     void bindColumns(EventFormat format);
 
+    /** Returns whether the text of {@code column} in the last {@link #readRow} has no type, so that a word can stand for null. */
+    default boolean isCell(int column) {
+        return false;
+    }
+
     /** Returns the text of each column, or throws {@code VelocityException} if the current row is invalid. */
     @Nullable
     String[] readRow();

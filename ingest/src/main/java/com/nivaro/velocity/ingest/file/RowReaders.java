@@ -8,6 +8,8 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.StringReader;
 import java.nio.charset.Charset;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CodingErrorAction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Recognizes the format of a file, and refuses one whose first rows show that it would be misread. */
 final class RowReaders {
-    private static final int PREFIX_LENGTH = 64 * 1024;
+    static final int PREFIX_LENGTH = 64 * 1024;
+    static final char REPLACEMENT_CHARACTER = 0xfffd;
+    private static final int SAMPLE_ROW_COUNT = 1000;
 
     /** How far to search for a JSON member that {@code --column} names. */
     private static final int MAX_SEARCH_LENGTH = 8 << 20;
@@ -31,6 +35,7 @@ final class RowReaders {
     private String sampleText = "";
 
     private @Nullable CsvHeader sampleHeader;
+    private boolean isExport;
 
     RowReaders(EventFormat format, ImportOptions options, Consumer<String> log) {
         this.format = format;
@@ -39,11 +44,12 @@ final class RowReaders {
     }
 
     RowReader openReader(InputStream input) throws IOException {
-        BufferedReader text = decodeText(input);
+        BufferedReader text = decodeText(input, options, REPLACEMENT_CHARACTER);
         String prefix = peekText(text, PREFIX_LENGTH);
         CsvHeader header = findHeader(prefix);
         sampleText = prefix;
         sampleHeader = header;
+        isExport = ExportLayout.findLayout(prefix, options) != null;
         requireMinorUnits(format);
         if (header == null && !prefix.isBlank() && findMissingMember(prefix) != null) {
             String column = findMissingMember(peekText(text, MAX_SEARCH_LENGTH));
@@ -61,20 +67,28 @@ final class RowReaders {
         return createReader(text, header);
     }
 
+    TableRowReader openReader(TypedTable table) throws IOException {
+        try (var sample = new TableRowReader(table, format, options)) {
+            format.requireMinorUnits(readSampleRows(sample, SAMPLE_ROW_COUNT));
+        }
+        return new TableRowReader(table, format, options);
+    }
+
     /** Checks the first rows of the opened input under {@code currentFormat}, which may have further columns. */
     void requireMinorUnits(EventFormat currentFormat) throws IOException {
         RowReader reader = createReader(wrapText(sampleText), sampleHeader);
         reader.bindColumns(currentFormat);
-        currentFormat.requireMinorUnits(readSampleRows(reader));
+        currentFormat.requireMinorUnits(readSampleRows(reader, Long.MAX_VALUE));
     }
 
     private RowReader createReader(BufferedReader text, @Nullable CsvHeader header) throws IOException {
         return header == null
-                ? new JsonLinesReader(text, format, options)
+                ? new JsonLinesReader(text, format, options, isExport)
                 : new CsvRowReader(text, header, format, options);
     }
 
-    private BufferedReader decodeText(InputStream input) throws IOException {
+    /** {@code replacement} stands for invalid bytes. */
+    static BufferedReader decodeText(InputStream input, ImportOptions options, char replacement) throws IOException {
         BOMInputStream bytes = BOMInputStream.builder()
                 .setInputStream(input)
                 .setByteOrderMarks(
@@ -85,7 +99,11 @@ final class RowReaders {
                         ByteOrderMark.UTF_32BE)
                 .get();
         Charset encoding = bytes.hasBOM() ? Charset.forName(bytes.getBOMCharsetName()) : options.encoding();
-        return new BufferedReader(new InputStreamReader(bytes, encoding), PREFIX_LENGTH);
+        CharsetDecoder decoder = encoding.newDecoder()
+                .onMalformedInput(CodingErrorAction.REPLACE)
+                .onUnmappableCharacter(CodingErrorAction.REPLACE)
+                .replaceWith(String.valueOf(replacement));
+        return new BufferedReader(new InputStreamReader(bytes, decoder), PREFIX_LENGTH);
     }
 
     /** Returns null for JSON Lines. */
@@ -114,8 +132,8 @@ final class RowReaders {
 
     /** Returns the name of a column whose expected source is in no line of {@code jsonLines}. */
     private @Nullable String findMissingMember(String jsonLines) {
-        JsonLinesReader reader = new JsonLinesReader(wrapText(jsonLines), format, options);
-        boolean hasValidRow = !readSampleRows(reader).isEmpty();
+        JsonLinesReader reader = new JsonLinesReader(wrapText(jsonLines), format, options, true);
+        boolean hasValidRow = !readSampleRows(reader, Long.MAX_VALUE).isEmpty();
         return options.sourceNames().keySet().stream()
                 .filter(name -> hasValidRow && options.getSource(name).isExpected())
                 .filter(name -> !reader.hasSeenMember(format.getColumn("--column", name)))
@@ -124,11 +142,11 @@ final class RowReaders {
     }
 
     /** Skips what is invalid or cut off. The import itself reports that, with its line. */
-    private List<@Nullable String[]> readSampleRows(RowReader reader) {
+    private List<@Nullable String[]> readSampleRows(RowReader reader, long maxLineNumber) {
         List<@Nullable String[]> rows = new ArrayList<>();
         while (true) {
             try {
-                if (!reader.advanceRow()) {
+                if (reader.getLineNumber() >= maxLineNumber || !reader.advanceRow()) {
                     return rows;
                 }
                 rows.add(reader.readRow());
@@ -140,7 +158,7 @@ final class RowReaders {
         }
     }
 
-    private static String peekText(BufferedReader text, int maxLength) throws IOException {
+    static String peekText(BufferedReader text, int maxLength) throws IOException {
         char[] characters = new char[maxLength];
         text.mark(maxLength + 1);
         String prefix = new String(characters, 0, IOUtils.read(text, characters));

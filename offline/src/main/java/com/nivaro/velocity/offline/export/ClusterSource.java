@@ -17,7 +17,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Reads the pages of a running cluster, and waits out its outages. */
 public final class ClusterSource implements HistorySource {
@@ -38,6 +40,9 @@ public final class ClusterSource implements HistorySource {
 
     private final long[] lastOffsets;
 
+    /** By partition, the offset at which its erasures were counted last. */
+    private final AtomicLongArray currentOffsets;
+
     /** Reads the last offsets, so a schema that is confirmed afterwards covers every record. */
     public ClusterSource(HistoryReader reader, int streamId, Consumer<String> log) throws IOException {
         this.reader = reader;
@@ -45,13 +50,23 @@ public final class ClusterSource implements HistorySource {
         this.log = log;
         layout = reader.getLayout();
         nodeIds = new AtomicIntegerArray(layout.getPartitionCount());
-        lastOffsets = new long[layout.getPartitionCount()];
-        var emptyPage = new HistoryRequestBody(streamId, 0, 0, 0, 0, 0, new byte[0]);
-        for (int partition = 0; partition < lastOffsets.length; partition++) {
-            lastOffsets[partition] = sendRequest(partition, emptyPage, ReadOptions.DEFAULTS)
-                    .position()
-                    .offset();
+        currentOffsets = new AtomicLongArray(layout.getPartitionCount());
+        countErasures(streamId);
+        lastOffsets = IntStream.range(0, layout.getPartitionCount())
+                .mapToLong(currentOffsets::get)
+                .toArray();
+    }
+
+    @Override
+    public long countErasures(int streamId) throws IOException {
+        long count = 0;
+        for (int partition = 0; partition < layout.getPartitionCount(); partition++) {
+            HistoryReader.Result result =
+                    sendRequest(partition, HistoryRequestBody.createEmpty(streamId), ReadOptions.DEFAULTS);
+            currentOffsets.set(partition, result.position().offset());
+            count += result.page().erasureCount();
         }
+        return count;
     }
 
     @Override
@@ -67,9 +82,10 @@ public final class ClusterSource implements HistorySource {
     /** Any replica that has reached the last offset may answer. If data loss has taken that, the token is refused. */
     @Override
     public HistoryPage readPage(int partition, HistoryRequestBody request) throws IOException {
+        long minOffset = Math.max(request.lastOffset(), currentOffsets.get(partition));
         ReadOptions options = ReadOptions.DEFAULTS
                 .withMaxStalenessMillis(ReadOptions.UNLIMITED_STALENESS_MILLIS)
-                .withMinPosition(Token.of(layout.getClusterId(), Map.of(partition, request.lastOffset())));
+                .withMinPosition(Token.of(layout.getClusterId(), Map.of(partition, minOffset)));
         return sendRequest(partition, request, options).page();
     }
 
@@ -91,11 +107,15 @@ public final class ClusterSource implements HistorySource {
     private HistoryReader.Result retryRequest(int partition, HistoryRequestBody request, ReadOptions options)
             throws InterruptedException {
         for (long nextReportNanos = System.nanoTime(); ; Thread.sleep(RETRY_DELAY_MILLIS)) {
-            int nodeId = nodeIds.getAndSet(partition, NodeAddress.NO_NODE);
+            // A count of the erasures runs beside the partition's pages, and must not change their node.
+            boolean isPage = request.lastOffset() > 0;
+            int nodeId = isPage ? nodeIds.getAndSet(partition, NodeAddress.NO_NODE) : NodeAddress.NO_NODE;
             try {
                 HistoryReader.Result result = reader.readPage(partition, request, options.withPinnedNode(nodeId))
                         .get();
-                nodeIds.set(partition, result.nodeId());
+                if (isPage) {
+                    nodeIds.set(partition, result.nodeId());
+                }
                 return result;
             } catch (ExecutionException failure) {
                 if (!(Futures.unwrapFailure(Objects.requireNonNull(failure.getCause()))

@@ -4,6 +4,7 @@ import com.nivaro.velocity.ingest.EventFormat;
 import com.nivaro.velocity.offline.table.Column;
 import com.nivaro.velocity.offline.table.FieldColumns;
 import com.nivaro.velocity.offline.table.Row;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.frame.DecisionRequestBody;
@@ -11,6 +12,8 @@ import com.nivaro.velocity.protocol.frame.EncodedOutcome;
 import com.nivaro.velocity.protocol.frame.HistoryPage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * The columns of an export, and how a record of a {@link HistoryPage} fills them. No field starts with an underscore, so
@@ -27,6 +30,10 @@ public final class ExportColumns {
     public static final String DECLINED = "declined";
     public static final String REASON = "_reason";
     public static final String IDEMPOTENCY_KEY = "_idempotency_key";
+    public static final String REJECTED = "_rejected";
+    public static final String STATE_PREFIX = "_state__";
+    public static final String NONDEFAULT_STATE = "_nondefault_state";
+    public static final String FROM = "_from";
 
     private static final byte[] NO_PREFIX = {};
 
@@ -48,36 +55,61 @@ public final class ExportColumns {
     private final List<FieldColumns> parametersByDecision = new ArrayList<>();
     private final FieldColumns newValues;
     private final FieldColumns state;
+    private final StateColumns earlierState;
 
-    /** {@code hashPrefix} precedes each sensitive value. */
-    public ExportColumns(SchemaDescriptor.Stream stream, String hashPrefix) {
+    /**
+     * @param definition that of {@code stream}
+     * @param hashPrefix precedes each sensitive value
+     * @param fromTime that of {@code --from}, or 0
+     * @param includesColumn selects by name among the columns that a later version of the schema can add
+     */
+    public ExportColumns(
+            SchemaDescriptor.Stream stream,
+            StreamDefinition definition,
+            String hashPrefix,
+            long fromTime,
+            Predicate<String> includesColumn) {
         this.stream = stream;
+        Function<String, Predicate<SchemaDescriptor.Field>> hasColumn =
+                prefix -> field -> includesColumn.test(prefix + field.name());
         kindColumn = Column.addColumn(columns, KIND, Column.Type.STRING, false);
         idColumn = Column.addColumn(columns, "id", Column.Type.STRING, true);
         timeColumn = Column.addColumn(columns, "time", Column.Type.TIMESTAMP, true);
         fields = new FieldColumns(
-                columns, stream.fields(), _ -> true, field -> EventFormat.isKeyField(stream, field), "", hashPrefix);
+                columns,
+                stream.fields(),
+                hasColumn.apply(""),
+                field -> EventFormat.isKeyField(stream, field),
+                "",
+                hashPrefix);
         partitionColumn = Column.addColumn(columns, "_partition", Column.Type.INT, false);
         offsetColumn = Column.addColumn(columns, "_offset", Column.Type.INT, true);
         logTimeColumn = Column.addColumn(columns, LOG_TIME, Column.Type.TIMESTAMP, true);
         decisionColumn = Column.addColumn(columns, DECISION, Column.Type.STRING, false);
         outcomeColumn = Column.addColumn(columns, OUTCOME, Column.Type.STRING, false);
         reasonColumn = Column.addColumn(columns, REASON, Column.Type.STRING, false);
-        rejectedColumn = Column.addColumn(columns, "_rejected", Column.Type.BOOL, false);
+        rejectedColumn = Column.addColumn(columns, REJECTED, Column.Type.BOOL, false);
         decisionIdColumn = Column.addColumn(columns, "_decision_id", Column.Type.STRING, true);
         idempotencyKeyColumn = Column.addColumn(columns, IDEMPOTENCY_KEY, Column.Type.STRING, true);
         for (SchemaDescriptor.Decision decision : stream.decisions()) {
             parametersByDecision.add(new FieldColumns(
                     columns,
                     decision.parameters(),
-                    _ -> true,
+                    hasColumn.apply(formatParameterPrefix(decision.name())),
                     _ -> false,
                     formatParameterPrefix(decision.name()),
                     hashPrefix));
         }
         newValues = new FieldColumns(
-                columns, stream.fields(), SchemaDescriptor.Field::mutable, _ -> false, "_new__", hashPrefix);
-        state = new FieldColumns(columns, stream.stateFields(), _ -> true, _ -> false, "_state__", hashPrefix);
+                columns,
+                stream.fields(),
+                hasColumn.apply("_new__").and(SchemaDescriptor.Field::mutable),
+                _ -> false,
+                "_new__",
+                hashPrefix);
+        state = new FieldColumns(
+                columns, stream.stateFields(), hasColumn.apply(STATE_PREFIX), _ -> false, STATE_PREFIX, hashPrefix);
+        earlierState = new StateColumns(columns, definition, fromTime, includesColumn);
     }
 
     public static String formatParameterPrefix(String decisionName) {
@@ -124,7 +156,9 @@ public final class ExportColumns {
         row.setText(decisionIdColumn, outcome.decisionId().toString());
         parametersByDecision.get(request.decisionIndex()).setValues(request.openAt(request.parametersOffset()), row);
         newValues.setValues(outcome.eventValues(), row);
-        state.setValues(outcome.state(), row);
+        ByteReader values = outcome.state();
+        earlierState.setValues(new ByteReader(values.getArray(), values.getOffset(), values.getRemaining()), row);
+        state.setValues(values, row);
     }
 
     /** A decision has the id of its event, and the fields of its key. */

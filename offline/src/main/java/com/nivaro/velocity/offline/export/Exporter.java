@@ -8,6 +8,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.HistoryRequestBody;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -15,8 +16,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the partitions of a stream by log time, each in its log order, and writes the rows. Threads read the pages and
@@ -34,6 +39,9 @@ public final class Exporter {
     /** The thread that merges cannot feed more. */
     private static final int MAX_THREAD_COUNT = 16;
 
+    private static final long ERASURE_COUNT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final String ERASURE_MESSAGE = "a key has been erased since the export began, so it starts anew";
+
     /**
      * What to export.
      *
@@ -49,15 +57,22 @@ public final class Exporter {
 
     private record PendingChunk(CompletableFuture<TableFormat.Chunk> chunk, ExportPosition position, long logTime) {}
 
+    /** Unless it {@code isComplete}, the file must start anew at {@code position}. */
+    private record Attempt(ExportPosition position, boolean isComplete) {}
+
     private final HistorySource source;
     private final Options options;
     private final ExportColumns columns;
     private final TableFormat format;
     private final TableFile file;
     private final Listener listener;
+    private final Consumer<String> log;
     private final int threadCount =
             Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
     private final ArrayDeque<PendingChunk> pendingChunks = new ArrayDeque<>();
+    private long startNanos;
+    private long readRowCount;
+    private boolean hasRestartedForErasure;
 
     public Exporter(
             HistorySource source,
@@ -65,7 +80,9 @@ public final class Exporter {
             ExportColumns columns,
             TableFormat format,
             TableFile file,
-            Listener listener) {
+            Listener listener,
+            Consumer<String> log) {
+        this.log = log;
         this.source = source;
         this.options = options;
         this.columns = columns;
@@ -74,32 +91,51 @@ public final class Exporter {
         this.listener = listener;
     }
 
-    /** Returns where the file continues, or else the end of every partition now. */
-    private ExportPosition findStart() {
-        byte[] saved = file.findPosition();
-        if (saved != null) {
-            return ExportPosition.decode(saved);
-        }
-        long[] lastOffsets = IntStream.range(0, source.getPartitionCount())
-                .mapToLong(source::getLastOffset)
-                .toArray();
-        return new ExportPosition(0, 0, new long[lastOffsets.length], lastOffsets);
-    }
-
-    /** Writes the rows that the file lacks, and returns the final position. It does not complete the file. */
+    /**
+     * Writes the rows that the file lacks, and returns the final position. It does not complete the file. It starts anew if
+     * the file may have rows of a key that has been erased since, or if it meets a repair of the clocks.
+     */
     public ExportPosition exportRows() throws IOException {
         ExportPosition start = findStart();
-        file.appendChunk(format.beginChunk().finishChunk(), start.encode());
+        startNanos = System.nanoTime();
         // Pages also wait for the disk or the network.
         try (ExecutorService readers = Executors.newFixedThreadPool(threadCount + 4);
                 ExecutorService encoders = Executors.newFixedThreadPool(threadCount)) {
             try {
-                return mergePartitions(openCursors(start, readers), start, encoders);
+                while (true) {
+                    file.appendChunk(format.beginChunk().finishChunk(), start.encode());
+                    Attempt attempt = mergePartitions(openCursors(start, readers), start, encoders);
+                    if (attempt.isComplete) {
+                        return attempt.position;
+                    }
+                    pendingChunks.clear();
+                    file.startFile();
+                    start = attempt.position;
+                }
             } finally {
                 readers.shutdownNow();
                 encoders.shutdownNow();
             }
         }
+    }
+
+    /** Returns where the file continues, or else the end of every partition now. */
+    private ExportPosition findStart() throws IOException {
+        long erasureCount = source.countErasures(options.streamId);
+        byte[] saved = file.findPosition();
+        if (saved == null) {
+            long[] lastOffsets = IntStream.range(0, source.getPartitionCount())
+                    .mapToLong(source::getLastOffset)
+                    .toArray();
+            return ExportPosition.createStart(lastOffsets, erasureCount, List.of());
+        }
+        ExportPosition position = ExportPosition.decode(saved);
+        if (erasureCount == position.erasureCount()) {
+            return position;
+        }
+        log.accept(ERASURE_MESSAGE);
+        file.startFile();
+        return ExportPosition.createStart(position.lastOffsets(), erasureCount, position.repairs());
     }
 
     private PriorityQueue<PartitionCursor> openCursors(ExportPosition start, Executor readers) {
@@ -116,53 +152,108 @@ public final class Exporter {
                                 options.toTime,
                                 pageBytes,
                                 new byte[0]),
+                        start.repairs().isEmpty()
+                                ? new ClockRepairs()
+                                : start.repairs().get(partition),
                         readers))
                 .toList();
         var queue = new PriorityQueue<>(
-                Comparator.comparingLong(PartitionCursor::getLogTime).thenComparingInt(cursor -> cursor.partition));
+                Comparator.comparingLong(PartitionCursor::getMergeTime).thenComparingInt(cursor -> cursor.partition));
         cursors.stream().filter(PartitionCursor::moveToNext).forEach(queue::add);
         return queue;
     }
 
-    private ExportPosition mergePartitions(
-            PriorityQueue<PartitionCursor> cursors, ExportPosition start, Executor encoders) throws IOException {
+    private Attempt mergePartitions(PriorityQueue<PartitionCursor> cursors, ExportPosition start, Executor encoders)
+            throws IOException {
         int maxRowCount = options.maxRowsPerSecond == 0
                 ? MAX_CHUNK_ROW_COUNT
                 : (int) Math.min(MAX_CHUNK_ROW_COUNT, options.maxRowsPerSecond);
-        long startNanos = System.nanoTime();
-        long totalRowCount = 0;
+        long nextCountNanos = System.nanoTime() + ERASURE_COUNT_INTERVAL_NANOS;
         ExportPosition position = start;
         while (!cursors.isEmpty()) {
             var records = new ByteWriter(1 << 20);
             long[] offsets = position.writtenOffsets().clone();
             int rowCount = 0;
             int eventCount = 0;
-            long logTime = 0;
+            long mergeTime = position.mergeTime();
             for (; !cursors.isEmpty() && rowCount < maxRowCount && records.getSize() < MAX_CHUNK_BYTES; rowCount++) {
+                if (cursors.element().getMergeTime() < mergeTime
+                        && start.repairs().isEmpty()) {
+                    return findRepairs(cursors, mergeTime, start);
+                }
                 PartitionCursor cursor = cursors.remove();
                 cursor.copyRecord(records);
                 offsets[cursor.partition] = cursor.getOffset();
-                logTime = cursor.getLogTime();
+                mergeTime = cursor.getMergeTime();
                 eventCount += cursor.isEvent() ? 1 : 0;
-                if (cursor.moveToNext()) {
+                if (advanceCursor(cursor)) {
                     cursors.add(cursor);
-                }
-                if (options.maxRowsPerSecond > 0 && ++totalRowCount % 100 == 0) {
-                    LockSupport.parkNanos(
-                            startNanos + (long) (1e9 * totalRowCount / options.maxRowsPerSecond) - System.nanoTime());
                 }
             }
             position = new ExportPosition(
                     position.eventCount() + eventCount,
                     position.decisionCount() + rowCount - eventCount,
                     offsets,
-                    start.lastOffsets());
+                    start.lastOffsets(),
+                    mergeTime,
+                    start.erasureCount(),
+                    start.repairs());
             pendingChunks.add(new PendingChunk(
-                    CompletableFuture.supplyAsync(() -> encodeChunk(records), encoders), position, logTime));
-            writeChunks(threadCount);
+                    CompletableFuture.supplyAsync(() -> encodeChunk(records), encoders), position, mergeTime));
+            writeChunks(cursors.isEmpty() ? 0 : threadCount);
+            if (cursors.isEmpty() || (!hasRestartedForErasure && System.nanoTime() - nextCountNanos >= 0)) {
+                Attempt restart = findErasureRestart(start, cursors);
+                if (restart != null) {
+                    return restart;
+                }
+                nextCountNanos = System.nanoTime() + ERASURE_COUNT_INTERVAL_NANOS;
+            }
         }
-        writeChunks(0);
-        return position;
+        return new Attempt(position, true);
+    }
+
+    /** Reads the remaining records, all of which followed {@code mergeTime} in the log. */
+    private Attempt findRepairs(Collection<PartitionCursor> cursors, long mergeTime, ExportPosition start) {
+        log.accept(
+                "log time goes back, as after a repair of the clocks; the export finds each such row, and starts anew");
+        List<ClockRepairs> repairs = Stream.generate(ClockRepairs::new)
+                .limit(source.getPartitionCount())
+                .toList();
+        for (PartitionCursor cursor : cursors) {
+            long previousTime = mergeTime;
+            do {
+                repairs.get(cursor.partition).addRecord(cursor.getOffset(), cursor.getLogTime(), previousTime);
+                previousTime = cursor.getLogTime();
+            } while (advanceCursor(cursor));
+        }
+        return new Attempt(ExportPosition.createStart(start.lastOffsets(), start.erasureCount(), repairs), false);
+    }
+
+    /** It starts anew only once, because an export must end although keys are erased all the time. */
+    private @Nullable Attempt findErasureRestart(ExportPosition start, Collection<PartitionCursor> cursors)
+            throws IOException {
+        long erasureCount = source.countErasures(options.streamId);
+        if (erasureCount == start.erasureCount()) {
+            return null;
+        }
+        if (hasRestartedForErasure) {
+            log.accept(
+                    "further keys were erased during the export, and the file may have rows of them; repeat it with --overwrite to leave them out");
+            return null;
+        }
+        hasRestartedForErasure = true;
+        log.accept(ERASURE_MESSAGE);
+        cursors.forEach(PartitionCursor::waitForPage);
+        return new Attempt(ExportPosition.createStart(start.lastOffsets(), erasureCount, start.repairs()), false);
+    }
+
+    /** Moves to the next record within the rate, or returns false after the last. */
+    private boolean advanceCursor(PartitionCursor cursor) {
+        if (options.maxRowsPerSecond > 0 && ++readRowCount % 100 == 0) {
+            LockSupport.parkNanos(
+                    startNanos + (long) (1e9 * readRowCount / options.maxRowsPerSecond) - System.nanoTime());
+        }
+        return cursor.moveToNext();
     }
 
     private TableFormat.Chunk encodeChunk(ByteWriter content) {

@@ -16,6 +16,7 @@ final class PartitionCursor {
     private final HistorySource source;
     private final Executor executor;
     private final HistoryRequestBody range;
+    private final ClockRepairs repairs;
     private final ByteReader records = new ByteReader();
     private final ByteReader header = new ByteReader();
     private @Nullable CompletableFuture<HistoryPage> nextPage;
@@ -25,9 +26,12 @@ final class PartitionCursor {
     private int length;
     private long offset;
     private long logTime;
+    private long mergeTime;
 
     /** {@code range} is the request for the first page. */
-    PartitionCursor(HistorySource source, int partition, HistoryRequestBody range, Executor executor) {
+    PartitionCursor(
+            HistorySource source, int partition, HistoryRequestBody range, ClockRepairs repairs, Executor executor) {
+        this.repairs = repairs;
         this.source = source;
         this.partition = partition;
         this.range = range;
@@ -49,7 +53,20 @@ final class PartitionCursor {
         start = records.skipBytes(length);
         offset = header.wrap(records.getArray(), start, length).readVarLong();
         logTime = header.readVarLong();
+        mergeTime = repairs.findMergeTime(offset, logTime);
         return true;
+    }
+
+    /** See {@link ClockRepairs#findMergeTime}. */
+    long getMergeTime() {
+        return mergeTime;
+    }
+
+    /** Returns once no request of this cursor runs, so that another cursor may read the partition. */
+    void waitForPage() {
+        if (nextPage != null) {
+            nextPage.join();
+        }
     }
 
     long getOffset() {

@@ -42,11 +42,21 @@ public final class StoreSource implements HistorySource, AutoCloseable {
     }
 
     @Override
+    public long countErasures(int streamId) throws IOException {
+        long count = 0;
+        for (int partition = 0; partition < partitions.size(); partition++) {
+            count += readPage(partition, HistoryRequestBody.createEmpty(streamId))
+                    .erasureCount();
+        }
+        return count;
+    }
+
+    @Override
     public HistoryPage readPage(int partition, HistoryRequestBody request) throws IOException {
         Partition source = partitions.get(partition);
         if (request.streamId() >= source.state.getSchema().getStreams().size()) {
             // The stream was added after the partition's last entry.
-            return new HistoryPage(request.lastOffset(), new byte[0], new byte[0]);
+            return new HistoryPage(request.lastOffset(), new byte[0], new byte[0], 0);
         }
         var read = (HistoryRead) source.state.prepareRead(
                 FrameType.READ_HISTORY,

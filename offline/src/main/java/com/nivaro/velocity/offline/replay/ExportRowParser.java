@@ -2,116 +2,97 @@ package com.nivaro.velocity.offline.replay;
 
 import com.nivaro.velocity.ingest.EventFormat;
 import com.nivaro.velocity.offline.export.ExportColumns;
-import com.nivaro.velocity.processor.definition.DecisionDefinition;
+import com.nivaro.velocity.offline.input.ExportCells.LazyCells;
+import com.nivaro.velocity.offline.input.ExportValues;
 import com.nivaro.velocity.processor.definition.FieldDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
 import com.nivaro.velocity.protocol.VelocityException;
-import java.time.DateTimeException;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the columns of {@link ExportColumns} by name, and converts their cells to the types of a schema, which need not be the
- * export's. It ignores other columns. Immutable.
+ * Converts the cells of the {@link ExportColumns} to the types of a schema, which need not be the export's. It ignores other
+ * columns. Immutable.
  */
 final class ExportRowParser {
-    /** Returns a string, a long, a boolean or null for a column index. */
-    interface Cells {
-        @Nullable
-        Object getCell(int column);
-    }
-
     private final StreamDefinition stream;
-    private final List<String> names;
-    private final int kindColumn;
-    private final int idColumn;
-    private final int timeColumn;
-    private final int logTimeColumn;
-    private final int decisionColumn;
-    private final int outcomeColumn;
-    private final int reasonColumn;
-    private final int idempotencyKeyColumn;
+    private final ExportValues values;
+    private final List<String> names = new ArrayList<>();
+    private final int kindColumn = addColumn(ExportColumns.KIND);
+    private final int timeColumn = addColumn("time");
+    private final int logTimeColumn = addColumn(ExportColumns.LOG_TIME);
+    private final int decisionColumn = addColumn(ExportColumns.DECISION);
+    private final int idempotencyKeyColumn = addColumn(ExportColumns.IDEMPOTENCY_KEY);
+
+    /** {@link #parseTimes} reads only the columns before this one. */
+    private final int idColumn = addColumn("id");
+
+    private final int outcomeColumn = addColumn(ExportColumns.OUTCOME);
+    private final int reasonColumn = addColumn(ExportColumns.REASON);
+    private final int rejectedColumn = addColumn(ExportColumns.REJECTED);
+    private final int fromColumn = addColumn(ExportColumns.FROM);
+    private final int nondefaultStateColumn = addColumn(ExportColumns.NONDEFAULT_STATE);
     private final int[] fieldColumns;
+    private final int[] stateColumns;
     private final int[][] parameterColumns;
     private final Map<String, Integer> decisionIndexesByName = new HashMap<>();
     private final boolean replacesGuards;
 
     /** With {@code replacesGuards}, an event may name a decision that {@code stream} lacks. */
-    ExportRowParser(StreamDefinition stream, List<String> names, boolean replacesGuards) {
+    ExportRowParser(StreamDefinition stream, ExportValues values, boolean replacesGuards) {
         this.stream = stream;
-        this.names = names;
+        this.values = values;
         this.replacesGuards = replacesGuards;
-        kindColumn = names.indexOf(ExportColumns.KIND);
-        idColumn = names.indexOf("id");
-        timeColumn = names.indexOf("time");
-        logTimeColumn = names.indexOf(ExportColumns.LOG_TIME);
-        decisionColumn = names.indexOf(ExportColumns.DECISION);
-        outcomeColumn = names.indexOf(ExportColumns.OUTCOME);
-        reasonColumn = names.indexOf(ExportColumns.REASON);
-        idempotencyKeyColumn = names.indexOf(ExportColumns.IDEMPOTENCY_KEY);
-        fieldColumns = findColumns("", stream.fields());
+        fieldColumns = addColumns("", stream.fields());
+        stateColumns = addColumns(ExportColumns.STATE_PREFIX, stream.stateFields());
         parameterColumns = stream.decisions().stream()
                 .map(decision ->
-                        findColumns(ExportColumns.formatParameterPrefix(decision.name()), decision.parameters()))
+                        addColumns(ExportColumns.formatParameterPrefix(decision.name()), decision.parameters()))
                 .toArray(int[][]::new);
         stream.decisions()
                 .forEach(decision -> decisionIndexesByName.put(decision.name(), decisionIndexesByName.size()));
-        List<String> missingNames = Stream.concat(
+    }
+
+    /** Returns the names of the cells of {@link #parseRow}. */
+    List<String> listColumnNames() {
+        return List.copyOf(names);
+    }
+
+    /** Returns the names of the cells of {@link #parseTimes}. */
+    List<String> listTimeColumnNames() {
+        return List.copyOf(names.subList(0, idColumn));
+    }
+
+    List<String> listRequiredNames() {
+        return Stream.concat(
                         Stream.of("id", "time"),
                         stream.fields().stream()
                                 .filter(FieldDefinition::required)
                                 .map(FieldDefinition::name))
-                .filter(name -> !names.contains(name))
                 .toList();
-        if (!missingNames.isEmpty()) {
-            throw new IllegalArgumentException("the input lacks the columns " + missingNames);
-        }
     }
 
-    /** Returns the names of all columns that a replay of {@code stream} reads. */
-    static List<String> listColumnNames(StreamDefinition stream) {
-        List<String> names = new ArrayList<>(List.of(
-                ExportColumns.KIND,
-                "id",
-                "time",
-                ExportColumns.LOG_TIME,
-                ExportColumns.DECISION,
-                ExportColumns.OUTCOME,
-                ExportColumns.REASON,
-                ExportColumns.IDEMPOTENCY_KEY));
-        stream.fields().forEach(field -> names.add(field.name()));
-        for (DecisionDefinition decision : stream.decisions()) {
-            decision.parameters()
-                    .forEach(field -> names.add(ExportColumns.formatParameterPrefix(decision.name()) + field.name()));
-        }
-        return names;
+    /** Returns a row with only its kind, its times and whether it has a decision. */
+    InputRow parseTimes(LazyCells input) {
+        var row = new InputRow(input.number(), 0);
+        readTimes(input.cells().get(), row);
+        return row;
     }
 
-    InputRow parseRow(long number, Cells cells) {
-        var row = new InputRow(number, fieldColumns.length);
+    InputRow parseRow(LazyCells input) {
+        IntFunction<@Nullable Object> cells = input.cells().get();
+        var row = new InputRow(input.number(), fieldColumns.length);
+        String decision = readTimes(cells, row);
         row.eventId = readText(cells, idColumn);
-        row.time = readValue(cells, timeColumn, FieldType.TIMESTAMP) instanceof Long time ? time : InputRow.NO_TIME;
-        row.logTime =
-                readValue(cells, logTimeColumn, FieldType.TIMESTAMP) instanceof Long time ? time : InputRow.NO_TIME;
         readValues(cells, fieldColumns, stream.fields(), row.fields);
-        String decision = readText(cells, decisionColumn);
-        boolean isDecision = ExportColumns.DECISION_KIND.equals(readText(cells, kindColumn));
-        if (isDecision) {
-            row.idempotencyKey = readText(cells, idempotencyKeyColumn);
-            if (decision == null || row.idempotencyKey == null) {
-                throw EventFormat.createInputError(
-                        "a decision needs %s and %s".formatted(ExportColumns.DECISION, ExportColumns.IDEMPOTENCY_KEY));
-            }
-        }
         Integer decisionIndex = decisionIndexesByName.get(decision);
         if (decisionIndex != null) {
             row.decisionIndex = decisionIndex;
@@ -121,60 +102,94 @@ final class ExportRowParser {
                     parameterColumns[decisionIndex],
                     stream.decisions().get(decisionIndex).parameters(),
                     row.parameters);
-        } else if (decision != null && (isDecision || !replacesGuards)) {
+        } else if (decision != null && (row.idempotencyKey != null || !replacesGuards)) {
             throw new VelocityException(
                     ErrorCode.UNKNOWN_DECISION, "the schema has no decision '%s'".formatted(decision));
         }
-        if (readText(cells, outcomeColumn) != null) {
-            row.recordedReason = Objects.requireNonNullElse(readText(cells, reasonColumn), "");
+        readOutcome(cells, row);
+        if (decision != null && stateColumns.length > 0) {
+            readState(cells, row);
         }
         return row;
     }
 
-    private int[] findColumns(String prefix, List<FieldDefinition> fields) {
+    /** Returns the name of the row's decision. */
+    private @Nullable String readTimes(IntFunction<@Nullable Object> cells, InputRow row) {
+        row.time = readValue(cells, timeColumn, FieldType.TIMESTAMP) instanceof Long time ? time : InputRow.NO_TIME;
+        row.logTime = readValue(cells, logTimeColumn, FieldType.TIMESTAMP) instanceof Long time ? time : row.time;
+        String decision = readName(cells, decisionColumn);
+        row.hasDecision = decision != null;
+        String kind = readName(cells, kindColumn);
+        if (!ExportColumns.EVENT_KIND.equals(kind)) {
+            row.idempotencyKey = readName(cells, idempotencyKeyColumn);
+            if ((ExportColumns.DECISION_KIND.equals(kind) || row.idempotencyKey != null)
+                    && (decision == null || row.idempotencyKey == null)) {
+                throw EventFormat.createInputError(
+                        "a decision needs %s and %s".formatted(ExportColumns.DECISION, ExportColumns.IDEMPOTENCY_KEY));
+            }
+        }
+        return decision;
+    }
+
+    private void readOutcome(IntFunction<@Nullable Object> cells, InputRow row) {
+        String outcome = readName(cells, outcomeColumn);
+        String reason = readName(cells, reasonColumn);
+        boolean isDeclined = ExportColumns.DECLINED.equals(outcome)
+                || (readValue(cells, rejectedColumn, FieldType.BOOL) instanceof Boolean isRejected && isRejected);
+        if (isDeclined && !row.hasDecision && !replacesGuards) {
+            throw EventFormat.createInputError(
+                    "the event was declined, but %s does not name its guard; keep that column, or set --decision"
+                            .formatted(ExportColumns.DECISION));
+        }
+        if (outcome != null || isDeclined) {
+            row.recordedReason = Objects.requireNonNullElse(reason, isDeclined ? ExportColumns.DECLINED : "");
+        }
+    }
+
+    private void readState(IntFunction<@Nullable Object> cells, InputRow row) {
+        String nondefaultNames = readName(cells, nondefaultStateColumn);
+        List<String> listedNames = nondefaultNames == null ? List.of() : List.of(nondefaultNames.split(" ", -1));
+        row.lacksEarlierRows = nondefaultNames != null && cells.apply(fromColumn) != null;
+        row.state = new Object[stateColumns.length];
+        for (FieldDefinition field : stream.stateFields()) {
+            int column = stateColumns[field.id()];
+            if (listedNames.contains(field.name())) {
+                row.state[field.id()] = readValue(cells, column, field.type());
+            } else if (cells.apply(column) != null) {
+                row.state[field.id()] = InputRow.Marker.DEFAULT;
+            }
+        }
+    }
+
+    private int addColumn(String name) {
+        names.add(name);
+        return names.size() - 1;
+    }
+
+    private int[] addColumns(String prefix, List<FieldDefinition> fields) {
         return fields.stream()
-                .mapToInt(field -> names.indexOf(prefix + field.name()))
+                .mapToInt(field -> addColumn(prefix + field.name()))
                 .toArray();
     }
 
-    private void readValues(Cells cells, int[] columns, List<FieldDefinition> fields, @Nullable Object[] values) {
+    private void readValues(
+            IntFunction<@Nullable Object> cells, int[] columns, List<FieldDefinition> fields, @Nullable Object[] row) {
         for (int id = 0; id < columns.length; id++) {
-            values[id] = readValue(cells, columns[id], fields.get(id).type());
+            row[id] = readValue(cells, columns[id], fields.get(id).type());
         }
     }
 
-    private @Nullable String readText(Cells cells, int column) {
+    /** No value of these columns is empty, but a tool can write an empty string for null. */
+    private @Nullable String readName(IntFunction<@Nullable Object> cells, int column) {
+        String text = readText(cells, column);
+        return text == null || text.isEmpty() ? null : text;
+    }
+
+    private @Nullable String readText(IntFunction<@Nullable Object> cells, int column) {
         return (String) readValue(cells, column, FieldType.STRING);
     }
 
-    private @Nullable Object readValue(Cells cells, int column, FieldType type) {
-        Object cell = column < 0 ? null : cells.getCell(column);
-        Object value = switch (cell) {
-            case null -> null;
-            case String text -> parseText(text, type);
-            case Boolean _ -> type == FieldType.BOOL ? cell : null;
-            case Long _ -> (type == FieldType.INT || type == FieldType.TIMESTAMP) ? cell : null;
-            default -> null;
-        };
-        if (value == null && cell != null) {
-            throw EventFormat.createInputError("%s must have type %s"
-                    .formatted(names.get(column), type.name().toLowerCase(Locale.ROOT)));
-        }
-        return value;
-    }
-
-    /** Returns null if {@code text} is not of {@code type}. */
-    private static @Nullable Object parseText(String text, FieldType type) {
-        try {
-            return switch (type) {
-                case STRING -> text;
-                case INT -> Long.valueOf(text);
-                case TIMESTAMP -> Long.valueOf(Instant.parse(text).toEpochMilli());
-                case BOOL ->
-                    (text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false")) ? Boolean.valueOf(text) : null;
-            };
-        } catch (NumberFormatException | DateTimeException | ArithmeticException _) {
-            return null;
-        }
+    private @Nullable Object readValue(IntFunction<@Nullable Object> cells, int column, FieldType type) {
+        return values.convertCell(names.get(column), cells.apply(column), type);
     }
 }

@@ -9,9 +9,7 @@ import com.nivaro.velocity.processor.definition.AggregateDefinition;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.FieldValues;
-import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
-import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.AggregateValues;
@@ -86,11 +84,7 @@ public final class FeatureColumns {
         return List.copyOf(columns);
     }
 
-    /**
-     * {@code event} has been applied. The features of a key that it lacks stay absent.
-     *
-     * @throws VelocityException if a sum does not fit its column
-     */
+    /** {@code event} has been applied. The features of a key that it lacks stay absent. */
     void fillRow(ReplayRow event, Row row) {
         row.clearValues();
         ByteReader body = Objects.requireNonNull(AppendBody.findBody(event.type, reader.wrap(event.body)));
@@ -139,11 +133,7 @@ public final class FeatureColumns {
             case String text ->
                 row.setText(column, isHash(aggregate) ? new String(hashPrefix, StandardCharsets.UTF_8) + text : text);
             case AggregateValues.LowerBound bound -> row.setNumber(column, bound.value());
-            case BigInteger _ ->
-                throw new VelocityException(
-                        ErrorCode.INVALID_INPUT,
-                        "%s exceeds the 64 bits of its column"
-                                .formatted(columns.get(column).name()));
+            case BigInteger sum -> row.setWideNumber(column, sum);
             case Object other ->
                 throw new IllegalStateException(
                         "%s has the value %s".formatted(columns.get(column).name(), other));

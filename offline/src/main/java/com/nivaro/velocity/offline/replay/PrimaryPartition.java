@@ -2,6 +2,7 @@ package com.nivaro.velocity.offline.replay;
 
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.apply.AnswerSink;
+import com.nivaro.velocity.processor.definition.DecisionDefinition;
 import com.nivaro.velocity.processor.request.PreparedWrite;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
@@ -27,6 +28,7 @@ final class PrimaryPartition implements AutoCloseable {
     private final OfflinePartition partition;
     private final PartitionState state;
     private final ReplayRecords records;
+    private final RecordedStates recordedStates;
     private final RowKeys keys;
     private final ByteWriter buffer = new ByteWriter();
     private final ByteReader reader = new ByteReader();
@@ -36,6 +38,7 @@ final class PrimaryPartition implements AutoCloseable {
         partition = new OfflinePartition(options, index, partitionCount);
         state = partition.getState();
         records = new ReplayRecords(state, storage, index, partitionCount);
+        recordedStates = new RecordedStates(options.stream(), records, partition.getWindows());
         keys = new RowKeys(options, index, /* selectsSecondary= */ false);
     }
 
@@ -71,16 +74,18 @@ final class PrimaryPartition implements AutoCloseable {
         for (ReplayRow row : rows) {
             partition.start(row.logTime);
             try {
-                reader.wrap(row.body);
-                PreparedWrite write = row.type == FrameType.APPEND
-                        ? state.prepareOfflineAppend(reader)
-                        : state.prepareWrite(row.type, reader);
+                PreparedWrite write = prepareWrite(row);
                 steps.add(new Step(row, write, write.getRecordKeys()));
             } catch (VelocityException rejection) {
                 row.rejection = rejection;
             }
         }
         return steps;
+    }
+
+    private PreparedWrite prepareWrite(ReplayRow row) {
+        reader.wrap(row.body);
+        return row.type == FrameType.APPEND ? state.prepareOfflineAppend(reader) : state.prepareWrite(row.type, reader);
     }
 
     private void applyStep(Step step) {
@@ -91,6 +96,24 @@ final class PrimaryPartition implements AutoCloseable {
             write = next;
             stored = records.findRecords(write.getRecordKeys());
         }
+        List<RecordedStates.Update> stateUpdates = List.of();
+        if (recordedStates.concernsRow(row)) {
+            stateUpdates = recordedStates.adoptEarlierValues(row, write.getRecordKeys());
+            stored = records.findRecords(write.getRecordKeys());
+        }
+        applyWrite(row, write, stored);
+        // Such an event was stored with a recorded outcome.
+        if (row.reasonIfLate != null && row.isTooLateForGuard()) {
+            row.rejection = null;
+            row.keepOutcome(row.reasonIfLate);
+            applyWrite(row, prepareWrite(row), stored);
+        }
+        if (row.isApplied()) {
+            recordedStates.adoptResults(row, stateUpdates);
+        }
+    }
+
+    private void applyWrite(ReplayRow row, PreparedWrite write, byte[] @Nullable [] stored) {
         write.writeCommand(stored, row.logTime, partition.beginEntry(row.logTime));
         sink.row = row;
         buffer.clear();
@@ -98,6 +121,10 @@ final class PrimaryPartition implements AutoCloseable {
         partition.getOutput().moveToRow(row);
         if (row.isApplied() && !row.isEvent()) {
             row.reason = readAnsweredReason();
+            if (row.reason.equals(DecisionDefinition.EVENT_NOT_FOUND) && row.recordedReason != null) {
+                row.lacksEvent = true;
+                row.reason = row.recordedReason;
+            }
         }
     }
 

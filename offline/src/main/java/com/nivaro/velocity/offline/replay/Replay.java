@@ -11,10 +11,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -44,9 +44,11 @@ public final class Replay implements AutoCloseable {
         void reportRejection(String location, VelocityException cause);
 
         void reportProgress(ReplayCounts counts);
+
+        void reportMessage(String message);
     }
 
-    private record Result(TableFormat.Chunk chunk, ReplayCounts counts, List<ReplayRow> rejectedRows) {}
+    private record Result(TableFormat.Chunk chunk, ReplayCounts counts, List<ReplayRow> rows) {}
 
     private final ReplayOptions options;
     private final RowSource source;
@@ -77,6 +79,7 @@ public final class Replay implements AutoCloseable {
     private long logTime;
 
     private ReplayCounts counts = ReplayCounts.NONE;
+    private Consumer<ReplayRow> observer = _ -> {};
 
     /** {@code format} has the {@link FeatureColumns} of {@code options}. */
     public Replay(ReplayOptions options, RowSource source, TableFormat format, TableFile file, Listener listener)
@@ -108,6 +111,13 @@ public final class Replay implements AutoCloseable {
         submitBatch();
         writeResults(0);
         return counts;
+    }
+
+    /** The same, after another pass. {@code rowObserver} gets each applied or rejected row, in order, and may throw. */
+    ReplayCounts replayRows(ReplayCounts earlierCounts, Consumer<ReplayRow> rowObserver) throws IOException {
+        counts = earlierCounts;
+        observer = rowObserver;
+        return replayRows();
     }
 
     @Override
@@ -191,19 +201,12 @@ public final class Replay implements AutoCloseable {
         var output = new Row(columns.getColumns().size());
         TableFormat.Encoder chunk = format.beginChunk();
         for (ReplayRow row : rows) {
-            if (row.isEvent() && row.isApplied()) {
-                try {
-                    columns.fillRow(row, output);
-                    chunk.addRow(output);
-                } catch (VelocityException overflow) {
-                    row.rejection = overflow;
-                }
+            if (row.isWritten && row.isEvent() && row.isApplied()) {
+                columns.fillRow(row, output);
+                chunk.addRow(output);
             }
         }
-        return new Result(
-                chunk.finishChunk(),
-                ReplayCounts.countRows(rows),
-                rows.stream().filter(row -> row.rejection != null).toList());
+        return new Result(chunk.finishChunk(), ReplayCounts.countRows(rows), rows);
     }
 
     /** Writes the batches that are ready, and waits for more until at most {@code maxPendingCount} are left. */
@@ -212,8 +215,12 @@ public final class Replay implements AutoCloseable {
                 && (results.size() > maxPendingCount || results.getFirst().isDone())) {
             Result result = results.remove().join();
             file.appendChunk(result.chunk, new byte[0]);
-            result.rejectedRows.forEach(
-                    row -> listener.reportRejection(formatLocation(row), Objects.requireNonNull(row.rejection)));
+            for (ReplayRow row : result.rows) {
+                observer.accept(row);
+                if (row.isWritten && row.rejection != null) {
+                    listener.reportRejection(formatLocation(row), row.rejection);
+                }
+            }
             counts = counts.addCounts(result.counts);
             listener.reportProgress(counts);
         }

@@ -20,6 +20,9 @@ public record ReplayCounts(
     static ReplayCounts countRows(List<ReplayRow> rows) {
         ReplayCounts counts = NONE;
         for (ReplayRow row : rows) {
+            if (!row.isWritten) {
+                continue;
+            }
             counts = counts.addCounts(new ReplayCounts(
                     countIf(row.isApplied() && row.isEvent()),
                     countIf(row.isEvent() && !row.reason.isEmpty()),

@@ -14,7 +14,9 @@ import java.util.List;
  * @param guardIndex the decision that guards every event, or {@link StreamDefinition#NO_DECISION} for that of each row
  * @param keepsOutcomes whether an event keeps the outcome that its row has recorded
  * @param hasher for sensitive values that are not hashes yet
- * @param maxLatenessMillis how far a row may be behind the latest time before it
+ * @param maxLatenessMillis how far a row may be behind the latest time before it. An event of an export that was logged later than this
+ *     after its time is history
+ * @param maxGuardedLatenessMillis the latter for an event with a recorded guard
  * @param workDirectory for the events that later rows can refer to
  */
 public record ReplayOptions(
@@ -25,4 +27,15 @@ public record ReplayOptions(
         boolean keepsOutcomes,
         ValueHasher hasher,
         long maxLatenessMillis,
-        Path workDirectory) {}
+        long maxGuardedLatenessMillis,
+        Path workDirectory) {
+    boolean replacesGuards() {
+        return guardIndex != StreamDefinition.NO_DECISION;
+    }
+
+    /** Returns the options for one pass over an export, whose order has been checked. */
+    ReplayOptions forPass(Path directory) {
+        return new ReplayOptions(
+                schema, stream, keys, guardIndex, keepsOutcomes, hasher, Long.MAX_VALUE, Long.MAX_VALUE, directory);
+    }
+}

@@ -1,8 +1,11 @@
 package com.nivaro.velocity.offline.replay;
 
+import com.nivaro.velocity.processor.apply.DecisionApplier;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.RecordedOutcome;
 import org.jspecify.annotations.Nullable;
 
 /** A row on its way through a replay. Each stage sets its members before the next reads them. */
@@ -26,6 +29,25 @@ final class ReplayRow {
     /** See {@link InputRow#recordedReason}. */
     @Nullable
     String recordedReason;
+
+    /** The row's own guard or decision, which {@code --decision} does not replace. */
+    int recordedDecisionIndex = StreamDefinition.NO_DECISION;
+
+    /** The outcome that an event gets if its guard can no longer check it, or null to reject it then. */
+    @Nullable
+    String reasonIfLate;
+
+    /** By id, each field of {@link InputRow#state} with its header. It is empty for a default. */
+    byte[] @Nullable [] state = NO_VALUES;
+
+    /** See {@link InputRow}. */
+    boolean lacksEarlierRows;
+
+    /** See {@link InputRow}. */
+    boolean isWritten = true;
+
+    /** Whether it is a decision on an event that the cluster had, and the file has not. It keeps its recorded outcome. */
+    boolean lacksEvent;
 
     @Nullable
     VelocityException rejection;
@@ -53,6 +75,19 @@ final class ReplayRow {
 
     boolean isEvent() {
         return type != FrameType.DECIDE;
+    }
+
+    boolean isTooLateForGuard() {
+        return rejection != null && DecisionApplier.LATE_EVENT_MESSAGE.equals(rejection.getMessage());
+    }
+
+    /** Makes this guarded append one that gets {@code keptReason} without a check of its conditions. */
+    void keepOutcome(String keptReason) {
+        type = FrameType.APPEND_WITH_OUTCOME;
+        body = new RecordedOutcome(keptReason, null)
+                .write(new ByteWriter())
+                .writeBytes(body)
+                .toByteArray();
     }
 
     boolean isApplied() {

@@ -12,7 +12,6 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.AppendBody;
 import com.nivaro.velocity.protocol.frame.DecisionRequestBody;
 import com.nivaro.velocity.protocol.frame.FrameType;
-import com.nivaro.velocity.protocol.frame.RecordedOutcome;
 import com.nivaro.velocity.protocol.input.PlausibleTimes;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestEncoder {
     private static final String HASH_MARK = "hash:";
     private static final int UUID_LENGTH = 36;
+    private static final byte[] NO_BYTES = {};
 
     private final ReplayOptions options;
     private final StreamDefinition stream;
@@ -50,6 +50,7 @@ final class RequestEncoder {
         var row = new ReplayRow(lazyRow.number());
         try {
             InputRow input = lazyRow.parser().get();
+            row.isWritten = input.isWritten;
             row.logTime = input.logTime == InputRow.NO_TIME ? input.time : input.logTime;
             if (!PlausibleTimes.isEventTime(row.logTime)) {
                 throw EventFormat.createInputError("time is required, in the years 1980 to 2199");
@@ -58,9 +59,12 @@ final class RequestEncoder {
             byte[] primaryKey = requireText(texts, stream.getPrimaryKey().field());
             row.partition = ClusterLayout.findPartition(primaryKey, 0, primaryKey.length, partitionCount);
             row.recordedReason = input.recordedReason;
+            encodeState(input, row);
             if (input.idempotencyKey == null) {
                 encodeAppend(input, texts, row);
-                encodeKeys(texts, row);
+                if (row.isWritten) {
+                    encodeKeys(texts, row);
+                }
             } else {
                 encodeDecision(input, input.idempotencyKey, texts, row);
             }
@@ -79,10 +83,6 @@ final class RequestEncoder {
                 options.guardIndex() == StreamDefinition.NO_DECISION ? input.decisionIndex : options.guardIndex();
         boolean isGuarded = row.decisionIndex != StreamDefinition.NO_DECISION;
         var body = new ByteWriter(160);
-        if (isGuarded && options.keepsOutcomes() && input.recordedReason != null) {
-            row.type = FrameType.APPEND_WITH_OUTCOME;
-            new RecordedOutcome(input.recordedReason, null).write(body);
-        }
         PackedText.write(AppendBody.beginBody(body, stream.id(), input.time, false, isGuarded), input.eventId);
         int keyId = stream.getPrimaryKey().field().id();
         AppendBody.writeTime(body.writeBytes(Objects.requireNonNull(texts[keyId])), input.time);
@@ -98,6 +98,29 @@ final class RequestEncoder {
             }
         }
         row.body = body.toByteArray();
+        String keptReason =
+                options.keepsOutcomes() && input.recordedReason != null ? input.recordedReason : input.keptReason;
+        if (isGuarded && keptReason != null) {
+            row.keepOutcome(keptReason);
+        } else if (row.decisionIndex == input.decisionIndex) {
+            row.reasonIfLate = input.findPossibleReason(stream);
+        }
+    }
+
+    private void encodeState(InputRow input, ReplayRow row) {
+        row.recordedDecisionIndex = input.decisionIndex;
+        row.lacksEarlierRows = input.lacksEarlierRows;
+        byte[] @Nullable [] texts = encodeTexts(stream.stateFields(), input.state);
+        row.state = new byte[texts.length][];
+        for (int id = 0; id < texts.length; id++) {
+            if (input.state[id] instanceof InputRow.Marker) {
+                row.state[id] = NO_BYTES;
+            } else if (input.state[id] != null) {
+                var field = new ByteWriter(16);
+                writeValue(stream.stateFields().get(id), input.state[id], texts[id], field);
+                row.state[id] = field.toByteArray();
+            }
+        }
     }
 
     private void encodeDecision(InputRow input, String idempotencyKey, byte[] @Nullable [] texts, ReplayRow row) {
@@ -164,19 +187,26 @@ final class RequestEncoder {
     /** It leaves out the default of a mutable field, as the original request did. */
     private static void writeField(
             FieldDefinition field, @Nullable Object value, byte @Nullable [] text, ByteWriter fields) {
-        boolean omitsDefault = field.mutable() && field.hasDefault();
-        if (text != null) {
-            if (!omitsDefault || !Arrays.equals(text, field.defaultText())) {
-                FieldValues.writeHeader(field, fields);
-                fields.writeBytes(text);
-            }
-        } else if (value != null) {
-            long number = value instanceof Boolean flag ? (flag ? 1 : 0) : (Long) value;
-            if (!omitsDefault || number != field.defaultNumber()) {
-                FieldValues.writeHeader(field, fields);
-                fields.writeSignedVarLong(number);
-            }
+        boolean isOmitted = value != null
+                && field.mutable()
+                && field.hasDefault()
+                && (text == null ? toNumber(value) == field.defaultNumber() : Arrays.equals(text, field.defaultText()));
+        if (value != null && !isOmitted) {
+            writeValue(field, value, text, fields);
         }
+    }
+
+    private static void writeValue(FieldDefinition field, Object value, byte @Nullable [] text, ByteWriter fields) {
+        FieldValues.writeHeader(field, fields);
+        if (text == null) {
+            fields.writeSignedVarLong(toNumber(value));
+        } else {
+            fields.writeBytes(text);
+        }
+    }
+
+    private static long toNumber(Object value) {
+        return value instanceof Boolean flag ? (flag ? 1 : 0) : (Long) value;
     }
 
     /** Returns the {@code text} of each string among {@code values}. */

@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Reads a file on one thread, and leaves as much as it can to the threads that get its rows. */
-public abstract sealed class RowSource permits ImportableFile, ExportFile {
+public abstract sealed class RowSource permits ImportableFile, ExportFile, SortedRows {
     /** A row that may not be parsed yet, with about the size of its strings. */
     record LazyRow(long number, int byteCount, Supplier<InputRow> parser) {}
 

@@ -27,6 +27,11 @@ public record Column(String name, Type type, boolean isUnique) {
         }
     }
 
+    /** Returns whether {@code text}, which contains a printed list of columns, has one with {@code name}. */
+    public static boolean isListed(String name, String text) {
+        return text.contains("Column[name=%s,".formatted(name));
+    }
+
     /** Adds a column to {@code columns}, and returns its index. */
     public static int addColumn(List<Column> columns, String name, Type type, boolean isUnique) {
         if (columns.stream().anyMatch(column -> column.name.equals(name))) {

@@ -6,6 +6,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
@@ -59,7 +60,10 @@ record CsvFormat(List<Column> columns) implements TableFormat {
     private String formatCell(Row row, int column) {
         return switch (columns.get(column).type()) {
             case STRING -> protectText(row.getText(column));
-            case INT -> Long.toString(row.getNumber(column));
+            case INT -> {
+                BigInteger wide = row.findWideNumber(column);
+                yield wide == null ? Long.toString(row.getNumber(column)) : wide.toString();
+            }
             case DOUBLE -> Double.toString(row.getDouble(column));
             case BOOL -> Boolean.toString(row.getNumber(column) != 0);
             case TIMESTAMP -> Instant.ofEpochMilli(row.getNumber(column)).toString();
@@ -77,6 +81,7 @@ record CsvFormat(List<Column> columns) implements TableFormat {
         }
         return TextFormat.stripSpaces(text).length() == text.length()
                 && text.indexOf('\r') < 0
+                && !TextFormat.resemblesNull(text)
                 && !("tfjmasond".indexOf(Character.toLowerCase(text.charAt(0))) >= 0
                         && CONVERTED_WORD.matcher(text).matches());
     }

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.offline.table;
 
 import java.io.ByteArrayOutputStream;
+import java.math.BigInteger;
 import java.util.List;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
@@ -40,6 +41,11 @@ record JsonLinesFormat(List<Column> columns) implements TableFormat {
     }
 
     private void writeValue(Row row, int column, JsonGenerator json) {
+        BigInteger wide = row.findWideNumber(column);
+        if (wide != null) {
+            json.writeNumber(wide);
+            return;
+        }
         switch (columns.get(column).type()) {
             case STRING ->
                 json.writeUTF8String(row.getTextArray(), row.getTextOffset(column), row.getTextLength(column));

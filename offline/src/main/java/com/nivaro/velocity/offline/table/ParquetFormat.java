@@ -171,6 +171,11 @@ final class ParquetFormat implements TableFormat {
                     writer.writeNull(0, 0);
                     continue;
                 }
+                if (row.findWideNumber(column) != null) {
+                    throw new IllegalArgumentException(
+                            "%s exceeds the 64 bits of its Parquet column; write CSV or JSON Lines, which have all digits"
+                                    .formatted(columns.get(column).name()));
+                }
                 switch (types[column]) {
                     case STRING ->
                         writer.write(

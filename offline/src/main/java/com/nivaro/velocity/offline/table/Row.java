@@ -3,8 +3,12 @@ package com.nivaro.velocity.offline.table;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The reusable values of one row, by column index. A {@code BOOL} is the number 0 or 1. */
 public final class Row {
@@ -12,6 +16,9 @@ public final class Row {
 
     /** For a text, its start in {@link #texts} followed by its length. */
     private final long[] numbers;
+
+    /** By column, the integers beyond 64 bits. */
+    private final Map<Integer, BigInteger> wideNumbers = new HashMap<>();
 
     private final ByteWriter texts = new ByteWriter();
 
@@ -23,11 +30,17 @@ public final class Row {
     public void clearValues() {
         Arrays.fill(isPresent, false);
         texts.clear();
+        wideNumbers.clear();
     }
 
     public void setNumber(int column, long value) {
         isPresent[column] = true;
         numbers[column] = value;
+    }
+
+    public void setWideNumber(int column, BigInteger value) {
+        isPresent[column] = true;
+        wideNumbers.put(column, value);
     }
 
     public void setDouble(int column, double value) {
@@ -53,6 +66,12 @@ public final class Row {
 
     long getNumber(int column) {
         return numbers[column];
+    }
+
+    /** Returns null unless the column's integer exceeds 64 bits. */
+    @Nullable
+    BigInteger findWideNumber(int column) {
+        return wideNumbers.isEmpty() ? null : wideNumbers.get(column);
     }
 
     double getDouble(int column) {

@@ -30,6 +30,7 @@ public final class TableFile implements AutoCloseable {
     private final Path path;
     private final Path directory;
     private final TableFormat format;
+    private final String description;
     private final FileChannel progress;
     private final FileChannel rows;
     private final List<TableFormat.PlacedChunk> chunks = new ArrayList<>();
@@ -46,6 +47,7 @@ public final class TableFile implements AutoCloseable {
     public TableFile(Path path, TableFormat format, String description, boolean resumes) throws IOException {
         this.path = path;
         this.format = format;
+        this.description = description;
         if (Files.exists(path) && !Files.isRegularFile(path)) {
             throw new IllegalArgumentException(path + " is not a regular file");
         }
@@ -64,13 +66,21 @@ public final class TableFile implements AutoCloseable {
                 throw new IllegalArgumentException("another process is writing " + path);
             }
             rows = openFile("rows");
-            if (!resumes || !tryResume(description)) {
-                startFile(description);
+            if (!resumes || !tryResume()) {
+                Directories.deleteRecursively(getWorkDirectory());
+                startFile();
             }
         } catch (IOException | RuntimeException failure) {
             progress.close();
             throw failure;
         }
+    }
+
+    /** Returns the description of the partial file for {@code path}, or null. This process must not have it open. */
+    public static @Nullable String findDescription(Path path) throws IOException {
+        Path file = Path.of(path + ".partial", "progress");
+        ByteReader first = Files.isRegularFile(file) ? readRecord(new ByteReader(Files.readAllBytes(file))) : null;
+        return first == null ? null : first.readString();
     }
 
     /** Returns a directory for other files of the job, which is deleted when the file is complete or starts anew. */
@@ -124,17 +134,18 @@ public final class TableFile implements AutoCloseable {
                 StandardOpenOption.WRITE);
     }
 
-    private void startFile(String description) throws IOException {
+    /** Discards all chunks, and keeps the work directory. */
+    public void startFile() throws IOException {
         chunks.clear();
+        savedChunkCount = 0;
         position = null;
-        progress.truncate(0);
-        Directories.deleteRecursively(getWorkDirectory());
+        progress.truncate(0).force(false);
         writeFully(rows.truncate(0), format.encodeHeader());
         appendRecord(new ByteWriter().writeString(description));
         Directories.syncPath(directory);
     }
 
-    private boolean tryResume(String description) throws IOException {
+    private boolean tryResume() throws IOException {
         // Closing another descriptor of the file would release its lock.
         var records = new ByteReader(Channels.newInputStream(progress).readAllBytes());
         ByteReader first = readRecord(records);

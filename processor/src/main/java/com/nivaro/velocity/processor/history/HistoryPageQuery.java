@@ -10,6 +10,7 @@ import com.nivaro.velocity.processor.format.StoredHistory;
 import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.state.ApplyProgress;
 import com.nivaro.velocity.processor.state.PartitionComponents;
+import com.nivaro.velocity.processor.state.RetentionHorizon;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.HistoryPage;
@@ -77,20 +78,24 @@ public final class HistoryPageQuery implements HistoryQuery {
     private final StreamDefinition stream;
     private final RecentHistory recent;
     private final Tombstones tombstones;
+    private final RetentionHorizon horizon;
+    private final long partitionLogTime;
     private final long lastOffset;
     private final long cutoffTime;
     private final FieldValues values;
     private final ByteReader reader = new ByteReader();
     private final ByteWriter answer = new ByteWriter();
     private StoredHistory.BlockPosition outcomePosition;
+    private long earliestEventTime = Long.MAX_VALUE;
 
     public HistoryPageQuery(PartitionComponents components, HistoryRequestBody request) {
         this.request = request;
         stream = components.getSchema().getStreams().get(request.streamId());
         ApplyProgress progress = components.progress();
         lastOffset = Math.max(request.afterOffset(), Math.min(request.lastOffset(), progress.getOffset()));
-        cutoffTime =
-                Math.max(request.fromTime() - 1, progress.getHorizon().getExpiredTime(stream, progress.getLogTime()));
+        horizon = progress.getHorizon();
+        partitionLogTime = progress.getLogTime();
+        cutoffTime = Math.max(request.fromTime() - 1, horizon.getExpiredTime(stream, partitionLogTime));
         values = new FieldValues(stream.fields());
         outcomePosition = readHint(request);
         tombstones = components.erasures().getTombstones();
@@ -115,6 +120,14 @@ public final class HistoryPageQuery implements HistoryQuery {
                 .beginLengthPrefix();
         mergeRecords(openRecords(events), openRecords(outcomes), outcomes.limitOffset);
         answer.endLengthPrefix(prefixOffset);
+        answer.writeVarLong(tombstones.listEntries().stream()
+                .filter(entry -> entry.tombstone().streamId() == stream.id())
+                .count());
+    }
+
+    @Override
+    public boolean hasExpiredEvent(long asOf) {
+        return earliestEventTime <= horizon.getExpiredTime(stream, partitionLogTime, asOf);
     }
 
     @Override
@@ -214,6 +227,7 @@ public final class HistoryPageQuery implements HistoryQuery {
                 || tombstones.containsKeyOf(key)) {
             return;
         }
+        earliestEventTime = Math.min(earliestEventTime, event.time());
         byte[] outcome = event.findOutcome(stream.name(), key);
         int prefixOffset = events.beginRecord(
                 event.offset(),

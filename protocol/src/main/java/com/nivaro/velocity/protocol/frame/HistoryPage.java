@@ -11,8 +11,9 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
  *
  * @param throughOffset the page has every requested record up to this offset
  * @param hint for the next request
+ * @param erasureCount how many of the stream's keys the page hides; 0 from release 0.4.0
  */
-public record HistoryPage(long throughOffset, byte[] hint, byte[] records) {
+public record HistoryPage(long throughOffset, byte[] hint, byte[] records, long erasureCount) {
     public static final int FLAG_EVENT = 1;
     public static final int FLAG_OUTCOME = 2;
 
@@ -20,6 +21,10 @@ public record HistoryPage(long throughOffset, byte[] hint, byte[] records) {
     public static final int FLAG_REJECTED = 4;
 
     public static HistoryPage read(ByteReader answer) {
-        return new HistoryPage(answer.readCounter(), answer.readSizedBytes(), answer.readBytes(answer.readInt()));
+        return new HistoryPage(
+                answer.readCounter(),
+                answer.readSizedBytes(),
+                answer.readBytes(answer.readInt()),
+                answer.hasRemaining() ? answer.readCounter() : 0);
     }
 }

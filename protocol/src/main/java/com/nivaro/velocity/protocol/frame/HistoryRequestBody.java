@@ -15,6 +15,11 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
  */
 public record HistoryRequestBody(
         int streamId, long afterOffset, long lastOffset, long fromTime, long toTime, int maxBytes, byte[] hint) {
+    /** Returns the request for a page without records. */
+    public static HistoryRequestBody createEmpty(int streamId) {
+        return new HistoryRequestBody(streamId, 0, 0, 0, 0, 0, new byte[0]);
+    }
+
     public static HistoryRequestBody read(ByteReader body) {
         return new HistoryRequestBody(
                 body.readVarInt(),

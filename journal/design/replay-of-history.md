@@ -1,0 +1,38 @@
+# Replaying history and partial exports
+
+Replay makes two promises: features as of just before each event, and the features that the cluster has served. They agree for live traffic. They differ for an event that was logged long after its time, such as an imported one, and release 0.4.0 kept only the second: 17,257 of 20,000 imported rows were wrong.
+
+## Which order
+
+| Option | Result |
+|---|---|
+| Refuse such an export | Every cluster that began with an import could not be replayed for a whole retention |
+| Evaluate history at its own time, in the file's order | An import keeps 16,384 appends in flight, and partitions log them at different times, so windows would contain later events |
+| Sort all rows by time, and replay once | Right for history. A live event from before the import would see history that its scorer did not see, and could get another outcome |
+| **Two passes** | One in the order of time writes only the history. One in the file's order writes only the rest. Both apply all rows |
+
+The pass by time runs first, because `--decision` must decide history at its own time, and the other pass needs those outcomes. It ends at the last displaced event. A scan of five columns decides whether it runs at all.
+Starting with the file's order and restarting at the first late event would save that scan, but one late event at the end would then triple the time.
+
+Rows that follow a later log time, as after a repair of the clocks, take the same pass. That also replaces the former rule for them, which raised their time to the highest so far and emptied their windows.
+
+## What is history
+
+Nothing in a stored event says that it was imported, or that its outcome was recorded. A mark would need a new command and record format on the authorization's path, and would be missing from all existing data and from other bulk loads. So lateness decides.
+
+A limit that is too low is the smaller mistake: one late live event gets the features of its time instead of those that were served, and no other row changes. One that is too high puts later events into a training row, and decides a recorded outcome again.
+The limit is therefore `--max-lateness`, 1 minute, which other files may be out of order by too. For an event with a guard it is 5 minutes, for which a scorer's retries are served. The first guess was the hour that a sliding limit can allow, which would have decided the recorded outcomes of most outages again.
+
+What remains: a recorded outcome that was logged within 5 minutes, and that its guard can check, is decided again, and counted if it changes. `--recorded-outcomes` keeps it.
+
+## Key state
+
+| Option | Result |
+|---|---|
+| Export the decisions before `--from` too | A guard can set state as well, so a daily export would read the whole history. Expired events are gone in any case |
+| Stop if a shown state differs from the replay's | Nearly every partial export of a scorer would fail, and so would every changed rule |
+| Adopt the first shown value | A replay that tests another default would silently use the old one |
+| **The export names the values that differ from its defaults, and replay adopts those that no row explains** | A complete export has no such column, and replays as before |
+
+If the first row that shows a value has also read and changed it, as with a counter, the value before it is unknown. Replay decides with the default, and adopts the shown result if it approves too. Otherwise it stops for a file with `--from`.
+Without `--from` it counts a changed outcome, because the file may well be complete and the rule changed.

@@ -1,0 +1,84 @@
+package com.nivaro.velocity.offline.export;
+
+import com.nivaro.velocity.offline.table.Column;
+import com.nivaro.velocity.offline.table.Row;
+import com.nivaro.velocity.processor.definition.DecisionTarget;
+import com.nivaro.velocity.processor.definition.FieldDefinition;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
+import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * The columns that let a replay restore the key state that rows outside the export have set: those before {@code --from}, and
+ * expired events. They exist only if there can be such state. The defaults of the replay's schema may differ, so the values alone
+ * do not show it. Immutable.
+ */
+final class StateColumns {
+    private static final int NO_COLUMN = -1;
+
+    private final Map<Integer, FieldDefinition> fieldsById;
+    private final long fromTime;
+    private final int namesColumn;
+    private final int fromColumn;
+
+    StateColumns(List<Column> columns, StreamDefinition stream, long fromTime, Predicate<String> includesColumn) {
+        this.fromTime = fromTime;
+        fieldsById = stream.stateFields().stream()
+                .filter(field -> fromTime > 0 || (stream.hasRetention() && dependsOnEvents(stream, field)))
+                .collect(Collectors.toMap(FieldDefinition::id, field -> field));
+        namesColumn = !fieldsById.isEmpty() && includesColumn.test(ExportColumns.NONDEFAULT_STATE)
+                ? Column.addColumn(columns, ExportColumns.NONDEFAULT_STATE, Column.Type.STRING, false)
+                : NO_COLUMN;
+        fromColumn = namesColumn != NO_COLUMN && fromTime > 0
+                ? Column.addColumn(columns, ExportColumns.FROM, Column.Type.TIMESTAMP, false)
+                : NO_COLUMN;
+    }
+
+    /** Consumes the {@code fields} of the state of an outcome. */
+    void setValues(ByteReader state, Row row) {
+        if (namesColumn == NO_COLUMN) {
+            return;
+        }
+        var names = new StringJoiner(" ");
+        while (state.hasRemaining()) {
+            int header = state.readVarInt();
+            FieldDefinition field = fieldsById.get(header >>> 1);
+            int offset = state.getOffset();
+            long number = 0;
+            if ((header & 1) == 0) {
+                number = state.readSignedVarLong();
+            } else {
+                PackedText.skip(state);
+            }
+            if (field != null && !isDefault(field, number, state, offset)) {
+                names.add(field.name());
+            }
+        }
+        if (names.length() > 0) {
+            row.setText(namesColumn, names.toString());
+            if (fromColumn != NO_COLUMN) {
+                row.setNumber(fromColumn, fromTime);
+            }
+        }
+    }
+
+    /** A text is in {@code state}, from {@code offset} to its position. */
+    private static boolean isDefault(FieldDefinition field, long number, ByteReader state, int offset) {
+        byte[] text = field.defaultText();
+        return text == null
+                ? field.hasDefault() && number == field.defaultNumber()
+                : Arrays.equals(text, 0, text.length, state.getArray(), offset, state.getOffset());
+    }
+
+    private static boolean dependsOnEvents(StreamDefinition stream, FieldDefinition field) {
+        return stream.decisions().stream()
+                .anyMatch(decision -> decision.target() != DecisionTarget.KEY
+                        && decision.stateUpdates().containsKey(field.id()));
+    }
+}
