@@ -31,8 +31,8 @@ public final class AppendPipeline<T> {
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** How the client and the nodes refuse the decision that every input shares, or its parameters, which none has. */
-    private static final Pattern DECISION_MISMATCH =
-            Pattern.compile("decision must be |decision \\S+ does not have target|parameter \\S+ is required");
+    private static final Pattern DECISION_MISMATCH = Pattern.compile(
+            "decision must be \\S+: it is the required_decision|decision \\S+ does not have target|parameter \\S+ is required");
 
     private static final String MISSING_TIME_PREFIX = "time is required";
     private static final String LATE_EVENT_PREFIX = "time is before the current window";
@@ -192,7 +192,10 @@ public final class AppendPipeline<T> {
                                     + " `velocity import --decision NAME --recorded-outcomes`")
                             .formatted(lateSourceFormatter.apply(append.source), failure.getMessage()));
         }
-        String remedy = code == ErrorCode.INVALID_INPUT ? findCommonRemedy(String.valueOf(failure.getMessage())) : null;
+        // The parser's own rejections start with the name of a field, which can be any.
+        String remedy = code == ErrorCode.INVALID_INPUT && append.event != null
+                ? findCommonRemedy(String.valueOf(failure.getMessage()))
+                : null;
         if (remedy != null) {
             throw new VelocityException(
                     code,

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 
 /**
  * Recognizes an unguarded event that is already stored with a guard. The decision is part of an append's payload, so the
@@ -22,6 +23,9 @@ public final class GuardedDuplicates {
             ErrorCode.TOO_LARGE,
             ErrorCode.UNKNOWN_DECISION,
             ErrorCode.RESTORE_NOT_ACCEPTED);
+
+    /** How a node refuses every guarded append, but no plain one, for as long as a clock is wrong. */
+    private static final Pattern CLOCK_REFUSAL = Pattern.compile("the caller's clock |the zones' clocks ");
 
     private GuardedDuplicates() {}
 
@@ -48,7 +52,19 @@ public final class GuardedDuplicates {
         return appender.apply(event.withDecision(decisions.getFirst()))
                 .exceptionallyCompose(failure -> hasCode(failure, MISMATCH_CODES)
                         ? repeatWithGuards(appender, event, decisions.subList(1, decisions.size()), conflict)
-                        : CompletableFuture.failedFuture(failure));
+                        : CompletableFuture.failedFuture(replaceClockRefusal(failure, conflict)));
+    }
+
+    /** Waiting for the clocks would stop all later inputs, so the conflict stands. */
+    private static Throwable replaceClockRefusal(Throwable failure, Throwable conflict) {
+        String message = String.valueOf(Futures.unwrapFailure(failure).getMessage());
+        return hasCode(failure, Set.of(ErrorCode.NO_QUORUM))
+                        && CLOCK_REFUSAL.matcher(message).find()
+                ? new VelocityException(
+                        ErrorCode.IDENTITY_CONFLICT,
+                        "%s; it may differ only by its guard, which cannot be checked: %s"
+                                .formatted(Futures.unwrapFailure(conflict).getMessage(), message))
+                : failure;
     }
 
     private static boolean hasCode(Throwable failure, Set<ErrorCode> codes) {

@@ -68,6 +68,17 @@ final class AppendPipelineTest {
     }
 
     @Test
+    void rejectsOnlyTheInputWithABadValueOfAFieldNamedDecision() {
+        pipeline.addInput("a", 1, () -> {
+            throw EventFormat.createInputError("decision must be true or false");
+        });
+        addEvents("b");
+        attempts.getFirst().completeExceptionally(EventFormat.createInputError("decision must be at most 5"));
+        pipeline.processOutcomes();
+        assertThat(rejections).containsExactly("a: decision must be true or false", "b: decision must be at most 5");
+    }
+
+    @Test
     void boundsTheWindowByBytesAndByCount() {
         pipeline.addInput("large", 64 << 20, () -> Event.withId("large"));
         assertThat(pipeline.isFull()).isTrue();

@@ -13,6 +13,7 @@ import com.nivaro.velocity.ingest.TextFormat;
 import com.nivaro.velocity.ingest.TimeFormat;
 import com.nivaro.velocity.ingest.TimePattern;
 import com.nivaro.velocity.ingest.ValueFormat;
+import com.nivaro.velocity.protocol.ClockDifferences;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
@@ -535,6 +536,19 @@ final class FileImporterTest implements FileImporter.Listener {
                 ErrorCode.IDENTITY_CONFLICT,
                 ErrorCode.INVALID_INPUT);
         assertThat(rejections).containsExactly("2: IDENTITY_CONFLICT");
+    }
+
+    @Test
+    void reportsAConflictWithoutWaitingForAWrongClock() throws IOException {
+        decisions.add(new SchemaDescriptor.Decision("authorize", List.of()));
+        ArrayDeque<VelocityException> refusals = new ArrayDeque<>(List.of(
+                new VelocityException(ErrorCode.IDENTITY_CONFLICT, "conflict"), ClockDifferences.createRefusal(8000)));
+        FileImporter importer = createImporter(_ -> refusals.isEmpty()
+                ? CompletableFuture.completedFuture(DUPLICATE)
+                : CompletableFuture.failedFuture(refusals.remove()));
+
+        assertThat(importer.importRows(openInput(HEADER + "1,c,m,1"))).isEqualTo(new IngestCounts(0, 0, 0, 1));
+        assertThat(rejections).singleElement().asString().contains("conflict", "the caller's clock");
     }
 
     @Test

@@ -17,6 +17,7 @@ import com.nivaro.velocity.protocol.frame.HistoryPage;
 import com.nivaro.velocity.protocol.frame.HistoryRequestBody;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Set;
 
 /**
  * Builds a {@link HistoryPage}. The first versions of events and the outcomes of decisions are stored apart, each in log
@@ -78,6 +79,10 @@ public final class HistoryPageQuery implements HistoryQuery {
     private final StreamDefinition stream;
     private final RecentHistory recent;
     private final Tombstones tombstones;
+
+    /** The archive lacks these outcomes, so they are not acknowledged, and a restore would decide them again. */
+    private final Set<Long> unarchivedOffsets;
+
     private final RetentionHorizon horizon;
     private final long partitionLogTime;
     private final long lastOffset;
@@ -96,6 +101,7 @@ public final class HistoryPageQuery implements HistoryQuery {
         horizon = progress.getHorizon();
         partitionLogTime = progress.getLogTime();
         cutoffTime = Math.max(request.fromTime() - 1, horizon.getExpiredTime(stream, partitionLogTime));
+        unarchivedOffsets = components.archivedDecisions().listWaitingOffsets(stream.id());
         values = new FieldValues(stream.fields());
         outcomePosition = readHint(request);
         tombstones = components.erasures().getTombstones();
@@ -258,7 +264,7 @@ public final class HistoryPageQuery implements HistoryQuery {
             return;
         }
         long logTime = OutcomeRecord.getTime(value);
-        if (logTime >= request.fromTime() && logTime < request.toTime()) {
+        if (logTime >= request.fromTime() && logTime < request.toTime() && !unarchivedOffsets.contains(offset)) {
             int prefixOffset = outcomes.beginRecord(offset, logTime, HistoryPage.FLAG_OUTCOME);
             OutcomeRecord.writeOutcome(value, outcomes.records);
             outcomes.endRecord(prefixOffset);

@@ -40,6 +40,13 @@ public final class ArchivedDecisions {
         return waitingByStream.values().stream().anyMatch(waiting -> waiting.containsKey(offset));
     }
 
+    /** Returns a copy of the offsets of a stream's outcomes that {@linkplain #isWaiting wait}, which no read may show. */
+    public Set<Long> listWaitingOffsets(int streamId) {
+        return Set.copyOf(waitingByStream
+                .getOrDefault(streamId, Collections.emptyNavigableMap())
+                .keySet());
+    }
+
     public int getWaitingCount() {
         return waitingByStream.values().stream().mapToInt(Map::size).sum();
     }
