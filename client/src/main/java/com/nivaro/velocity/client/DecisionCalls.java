@@ -22,6 +22,7 @@ import com.nivaro.velocity.protocol.frame.DecisionRequestBody;
 import com.nivaro.velocity.protocol.frame.EncodedOutcome;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.input.IdempotencyKeys;
+import com.nivaro.velocity.protocol.upgrade.Feature;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,6 +36,9 @@ import java.util.stream.IntStream;
 /** Decisions, key state and outcome lookups. */
 final class DecisionCalls {
     static final String IDEMPOTENCY_KEY_LABEL = "the idempotency key";
+
+    private static final ReadOptions ANY_STALENESS =
+            ReadOptions.DEFAULTS.withMaxStalenessMillis(ReadOptions.UNLIMITED_STALENESS_MILLIS);
 
     private DecisionCalls() {}
 
@@ -167,7 +171,7 @@ final class DecisionCalls {
     private static CompletableFuture<DecisionResult> submitDecision(
             Call call, StreamCodec stream, EncodedDecision binding, EncodedDecision decision) {
         ClusterMetadata cluster = call.cluster();
-        return call.submitDecision(
+        Supplier<CompletableFuture<DecisionResult>> steps = () -> call.submitDecision(
                 binding.bindingPartition,
                 binding.body,
                 decision.keyPartition,
@@ -177,6 +181,40 @@ final class DecisionCalls {
                     cluster.recordWrite(result.position());
                     return result;
                 });
+        if (!cluster.getWrittenOffsets().isKnownActive(Feature.ERASURE_CHECKS)) {
+            return steps.get();
+        }
+        // Only the primary key's partition knows of an erasure, and its refusal would follow the binding. A stale read
+        // needs no other zone. If it misses an erasure, Call.submitDecision reports that the key may be bound.
+        return isErased(
+                        call,
+                        FrameType.CHECK_ERASURE,
+                        new DecisionRequestBody(decision.body.toByteArray()),
+                        ANY_STALENESS)
+                .exceptionally(failure -> false)
+                .thenCompose(isErased -> isErased ? CompletableFuture.failedFuture(createErasedError()) : steps.get());
+    }
+
+    /** Reads the primary key of {@code decision} with a request of {@code type}, which an erasure refuses. */
+    static CompletableFuture<Boolean> isErased(
+            Call call, FrameType type, DecisionRequestBody decision, ReadOptions options) {
+        ByteWriter query = new ByteWriter()
+                .writeVarLong(decision.streamId())
+                .writeBytes(decision.array(), decision.keyOffset(), decision.keyLength());
+        int partition = decision.findKeyPartition(call.cluster().getLayout().getPartitionCount());
+        return call.submitRead(type, partition, false, query, options, (answer, answerPartition, nodeId) -> false)
+                .exceptionallyCompose(failure -> isErasedError(failure)
+                        ? CompletableFuture.completedFuture(true)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    static boolean isErasedError(Throwable failure) {
+        return Futures.unwrapFailure(failure) instanceof VelocityException refusal
+                && refusal.getCode() == ErrorCode.ERASED;
+    }
+
+    private static VelocityException createErasedError() {
+        return new VelocityException(ErrorCode.ERASED, "the primary key has been erased, and can never be used again");
     }
 
     /** Writes the decision of an append and its parameters. */

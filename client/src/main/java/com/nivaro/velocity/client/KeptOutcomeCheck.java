@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces a binding that accepted data loss may have taken by the outcomes of its idempotency key, which can be in any
@@ -27,7 +28,15 @@ import java.util.stream.Stream;
 final class KeptOutcomeCheck {
     private KeptOutcomeCheck() {}
 
-    private record KeptOutcome(Position position, DecisionRequestBody identity) {}
+    /**
+     * @param spelling of its idempotency key
+     * @param position null if it is for another stream or primary key than the checked decision
+     */
+    private record KeptOutcome(String spelling, @Nullable Position position) {
+        Optional<Position> findOwnPosition() {
+            return Optional.ofNullable(position);
+        }
+    }
 
     /** See {@link RequestRouter#checkKeptOutcomes}. */
     static CompletableFuture<Optional<Position>> checkDecision(Call call, byte[] body, FencingBarrier barrier) {
@@ -56,20 +65,17 @@ final class KeptOutcomeCheck {
         if (!binding.mayFollowLoss()) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        return findOutcome(call, binding.keyPartition().orElseThrow(), decision.readIdempotencyKey())
+        return findOutcome(call, decision, binding.keyPartition().orElseThrow(), decision.readIdempotencyKey())
                 .thenCompose(outcome -> outcome.isPresent()
-                        ? CompletableFuture.completedFuture(
-                                outcome.filter(kept -> decision.hasSameTarget(kept.identity))
-                                        .map(KeptOutcome::position))
+                        ? CompletableFuture.completedFuture(outcome.flatMap(KeptOutcome::findOwnPosition))
                         : awaitDecisions(call, binding, barrier)
                                 .thenCompose(ignored -> searchOutcomes(call, decision)));
     }
 
     private static CompletableFuture<Optional<Position>> searchOutcomes(Call call, DecisionRequestBody decision) {
-        return findOutcomesOfBothSpellings(call, decision.readIdempotencyKey()).thenCompose(outcomes -> {
+        return findOutcomesOfBothSpellings(call, decision).thenCompose(outcomes -> {
             Optional<Position> position = outcomes.stream()
-                    .filter(outcome -> decision.hasSameTarget(outcome.identity))
-                    .map(KeptOutcome::position)
+                    .flatMap(outcome -> outcome.findOwnPosition().stream())
                     .findFirst();
             if (position.isPresent() && isUnquotedKeyOfAnotherTarget(decision, outcomes)) {
                 // As without a loss, each spelling keeps its own target while the quoted one is bound.
@@ -88,13 +94,12 @@ final class KeptOutcomeCheck {
 
     /** Returns whether the key of {@code decision} is unquoted, and only other targets have outcomes with that spelling. */
     private static boolean isUnquotedKeyOfAnotherTarget(DecisionRequestBody decision, List<KeptOutcome> outcomes) {
-        List<DecisionRequestBody> sameSpelling = outcomes.stream()
-                .map(KeptOutcome::identity)
-                .filter(identity -> identity.readIdempotencyKey().equals(decision.readIdempotencyKey()))
+        List<KeptOutcome> sameSpelling = outcomes.stream()
+                .filter(outcome -> outcome.spelling.equals(decision.readIdempotencyKey()))
                 .toList();
         return !IdempotencyKeys.isQuoted(decision.readIdempotencyKey())
                 && !sameSpelling.isEmpty()
-                && sameSpelling.stream().noneMatch(decision::hasSameTarget);
+                && sameSpelling.stream().allMatch(outcome -> outcome.position == null);
     }
 
     private static VelocityException createConflictError() {
@@ -119,12 +124,11 @@ final class KeptOutcomeCheck {
             if (otherBinding.keyPartition().isPresent() || !otherBinding.mayFollowLoss()) {
                 return CompletableFuture.completedFuture(Optional.empty());
             }
-            return findOutcome(call, partition, key)
+            return findOutcome(call, decision, partition, key)
                     .thenCombine(
-                            findOutcome(call, partition, otherKey),
+                            findOutcome(call, decision, partition, otherKey),
                             (given, other) -> Stream.concat(given.stream(), other.stream())
-                                    .filter(kept -> decision.hasSameTarget(kept.identity))
-                                    .map(KeptOutcome::position)
+                                    .flatMap(kept -> kept.findOwnPosition().stream())
                                     .findFirst());
         });
     }
@@ -157,39 +161,63 @@ final class KeptOutcomeCheck {
     }
 
     /** A partition returns one outcome, so that of a quoted {@code key} can hide another target's unquoted one. */
-    private static CompletableFuture<List<KeptOutcome>> findOutcomesOfBothSpellings(Call call, String key) {
-        return findOutcomes(call, key)
+    private static CompletableFuture<List<KeptOutcome>> findOutcomesOfBothSpellings(
+            Call call, DecisionRequestBody decision) {
+        String key = decision.readIdempotencyKey();
+        return findOutcomes(call, decision, key)
                 .thenCompose(outcomes -> outcomes.isEmpty() || !IdempotencyKeys.isQuoted(key)
                         ? CompletableFuture.completedFuture(outcomes)
-                        : findOutcomes(call, IdempotencyKeys.removeQuotes(key))
+                        : findOutcomes(call, decision, IdempotencyKeys.removeQuotes(key))
                                 .thenApply(unquoted -> Stream.concat(outcomes.stream(), unquoted.stream())
                                         .toList()));
     }
 
-    private static CompletableFuture<List<KeptOutcome>> findOutcomes(Call call, String idempotencyKey) {
-        return DecisionCalls.searchAllPartitions(call, partition -> findOutcome(call, partition, idempotencyKey));
+    private static CompletableFuture<List<KeptOutcome>> findOutcomes(
+            Call call, DecisionRequestBody decision, String idempotencyKey) {
+        return DecisionCalls.searchAllPartitions(
+                call, partition -> findOutcome(call, decision, partition, idempotencyKey));
     }
 
     /** The query names no stream, so it finds the outcomes of all. */
     private static CompletableFuture<Optional<KeptOutcome>> findOutcome(
-            Call call, int partition, String idempotencyKey) {
+            Call call, DecisionRequestBody decision, int partition, String idempotencyKey) {
         ByteWriter query = new ByteWriter();
         PackedText.write(query, idempotencyKey);
         return call.submitRead(
-                FrameType.READ_OUTCOME,
-                partition,
-                false,
-                query,
-                ReadOptions.DEFAULTS,
-                (answer, answerPartition, nodeId) -> readOutcomeIdentity(answer, answerPartition));
+                        FrameType.READ_OUTCOME,
+                        partition,
+                        false,
+                        query,
+                        ReadOptions.DEFAULTS,
+                        (answer, answerPartition, nodeId) -> readOutcomeIdentity(answer, answerPartition, decision))
+                .exceptionallyCompose(failure -> isErasureOfAnotherKey(call, decision, partition, failure)
+                        .thenCompose(isOfAnotherKey -> isOfAnotherKey
+                                ? CompletableFuture.completedFuture(Optional.of(new KeptOutcome(idempotencyKey, null)))
+                                : CompletableFuture.failedFuture(failure)));
     }
 
-    private static Optional<KeptOutcome> readOutcomeIdentity(ByteReader answer, int partition) {
+    /** An erased outcome shows no target. It is another one's, unless the key of {@code decision} is erased in its partition. */
+    private static CompletableFuture<Boolean> isErasureOfAnotherKey(
+            Call call, DecisionRequestBody decision, int partition, Throwable failure) {
+        boolean isErased = DecisionCalls.isErasedError(failure);
+        return isErased
+                        && partition
+                                == decision.findKeyPartition(
+                                        call.cluster().getLayout().getPartitionCount())
+                ? DecisionCalls.isErased(call, FrameType.READ_STATE, decision, ReadOptions.DEFAULTS)
+                        .thenApply(isOwnKeyErased -> !isOwnKeyErased)
+                : CompletableFuture.completedFuture(isErased);
+    }
+
+    private static Optional<KeptOutcome> readOutcomeIdentity(
+            ByteReader answer, int partition, DecisionRequestBody decision) {
         ReadHeader.read(answer, partition);
         if (!answer.readBoolean()) {
             return Optional.empty();
         }
         EncodedOutcome outcome = EncodedOutcome.read(answer, partition);
-        return Optional.of(new KeptOutcome(outcome.position(), outcome.request()));
+        return Optional.of(new KeptOutcome(
+                outcome.request().readIdempotencyKey(),
+                decision.hasSameTarget(outcome.request()) ? outcome.position() : null));
     }
 }

@@ -74,7 +74,9 @@ public final class VelocityClient implements AutoCloseable {
         return calls.startCall(
                 "append",
                 options.timeout(),
-                /* isSingleRequest= */ options.include().isEmpty() && !event.hasRecordedOutcome(),
+                /* isSingleRequest= */ options.include().isEmpty()
+                        && !event.hasRecordedOutcome()
+                        && !event.hasMutableValues(),
                 call -> EventCalls.append(call, stream, event, options, admission));
     }
 
@@ -151,7 +153,7 @@ public final class VelocityClient implements AutoCloseable {
     }
 
     public Token erase(String stream, String key) {
-        return waitFor(() -> eraseAsync(stream, key, null));
+        return waitForWrite(() -> eraseAsync(stream, key, null));
     }
 
     /** Reads the state fields of a primary or local key. One that no decision has set has its default. */

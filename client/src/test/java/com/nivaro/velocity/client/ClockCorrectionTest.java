@@ -41,6 +41,21 @@ class ClockCorrectionTest extends FakeClusterFixture {
     }
 
     @Test
+    void retriesARefusalByARetentionThatHasNotPassedByTheCallersClock() throws InterruptedException {
+        String refusal = "time must be less than the retention of 600000 ms behind the cluster time";
+        CompletableFuture<AppendResult> expired = startAppendAt(System.currentTimeMillis() - 599_000);
+        cluster.takeRequest(FrameType.APPEND, 1).refuse(ErrorCode.INVALID_INPUT, refusal, NodeAddress.NO_NODE, 0);
+        assertFailure(expired, ErrorCode.INVALID_INPUT, refusal);
+
+        CompletableFuture<AppendResult> current = startAppendAt(System.currentTimeMillis());
+        FakeRequest firstAttempt = cluster.takeRequest(FrameType.APPEND, 1);
+        cluster.handler = request -> request.answerAppend(1);
+        firstAttempt.refuse(ErrorCode.INVALID_INPUT, refusal, NodeAddress.NO_NODE, 0);
+
+        assertThat(current.join().position().offset()).isEqualTo(1);
+    }
+
+    @Test
     void reportsARefusalOfATimeThatIsAheadOfTheCallersClockToo() throws InterruptedException {
         CompletableFuture<AppendResult> append = startAppendAt(System.currentTimeMillis() + 60_000);
         FakeRequest firstAttempt = cluster.takeRequest(FrameType.APPEND, 1);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -24,6 +25,8 @@ class ErrorPromisesTest extends FakeClusterFixture {
         "true, FORBIDDEN, NO_QUORUM",
         "true, AGGREGATE_INCOMPLETE, NO_QUORUM",
         "true, RESTORE_NOT_ACCEPTED, NO_QUORUM",
+        "true, ERASED, NO_QUORUM",
+        "false, ERASED, ERASED",
         "true, IDENTITY_CONFLICT, IDENTITY_CONFLICT",
         "false, UNKNOWN_DECISION, UNKNOWN_DECISION",
         "false, AGGREGATE_INCOMPLETE, AGGREGATE_INCOMPLETE"
@@ -53,6 +56,19 @@ class ErrorPromisesTest extends FakeClusterFixture {
             }
         });
         assertFailure(client.decideAsync(STREAM, REFUND), ErrorCode.NO_QUORUM, "may be bound");
+    }
+
+    @Test
+    void refusesARequestThatANodeWouldCloseItsConnectionFor() {
+        Event event = FakeCluster.createEvent().withDecision("decline").withRecordedDecline("r".repeat(70_000), null);
+        cluster.featureLevel = FeatureRange.CURRENT_BUILD.maxLevel();
+        replaceClient(cluster.createBuilder());
+
+        assertFailure(
+                client.appendAsync(STREAM, event, AppendOptions.DEFAULTS.withTimeout(SHORT_TIMEOUT)),
+                ErrorCode.TOO_LARGE,
+                "above the limit");
+        assertThat(cluster.getWaitingRequestCount()).isZero();
     }
 
     @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.client.internal.call.FencingBarrier;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MonotonicClock;
@@ -17,6 +16,8 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The requests of a node before it binds a key in a partition that has accepted data loss. */
 class KeptOutcomeCheckTest extends FakeClusterFixture {
@@ -24,6 +25,7 @@ class KeptOutcomeCheckTest extends FakeClusterFixture {
 
     private final FencingBarrier barrier = new FencingBarrier();
     private final List<FakeRequest> requests = new CopyOnWriteArrayList<>();
+    private volatile boolean isOwnKeyErased;
     private volatile int erasedPartition = NO_PARTITION;
 
     @Test
@@ -51,7 +53,6 @@ class KeptOutcomeCheckTest extends FakeClusterFixture {
     }
 
     @Test
-    @ExpectedToFail(message = "the code for the idempotency key of another, erased card")
     void reportsAConflictWithTheOutcomeOfAnErasedKey() {
         erasedPartition = (cluster.layout.findPartition("4000") + 1) % FakeCluster.PARTITION_COUNT;
 
@@ -63,12 +64,23 @@ class KeptOutcomeCheckTest extends FakeClusterFixture {
                 .isEqualTo(ErrorCode.IDENTITY_CONFLICT);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, IDENTITY_CONFLICT", "true, ERASED"})
+    void tellsWhoseOutcomeIsErasedInThePartitionOfItsOwnKey(boolean isErased, ErrorCode expectedCode) {
+        erasedPartition = cluster.layout.findPartition("4000");
+        isOwnKeyErased = isErased;
+
+        assertThat(catchThrowable(() -> checkKey("r1", 1, NO_PARTITION)).getCause())
+                .hasFieldOrPropertyWithValue("code", expectedCode);
+    }
+
     private void checkKey(String key, long timeline, int refusingPartition) {
         int lostPartition = cluster.layout.findPartition(key);
         requests.clear();
         cluster.handler = request -> {
             requests.add(request);
-            if (request.type() == FrameType.READ_OUTCOME && request.partition() == erasedPartition) {
+            if ((request.type() == FrameType.READ_OUTCOME && request.partition() == erasedPartition)
+                    || (request.type() == FrameType.READ_STATE && isOwnKeyErased)) {
                 request.refuse(ErrorCode.ERASED);
             } else if (request.type() != FrameType.FENCE_DECISIONS) {
                 long epoch = request.partition() == lostPartition ? timeline * Timelines.EPOCHS_PER_TIMELINE : 1;

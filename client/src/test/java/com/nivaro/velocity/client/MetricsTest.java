@@ -6,6 +6,7 @@ import com.nivaro.velocity.client.metrics.CallObserver;
 import com.nivaro.velocity.client.metrics.MicrometerObserver;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -40,6 +41,17 @@ class MetricsTest extends FakeClusterFixture {
                         .count())
                 .as("after the redirect by node 2, and after the refusal by node 1")
                 .isEqualTo(2);
+    }
+
+    @Test
+    void recordsAnAppendWithMutableValuesOnce() throws Exception {
+        cluster.featureLevel = FeatureRange.CURRENT_BUILD.maxLevel();
+        replaceClient(cluster.createBuilder().observer(new MicrometerObserver(registry)));
+        cluster.handler = request -> request.answerAppend(1);
+
+        client.append(STREAM, FakeCluster.createEvent().with("refunded", 1).withMutableValues());
+
+        assertThat(getTimer("append", "ok").count()).isOne();
     }
 
     @Test

@@ -52,4 +52,16 @@ class ShortTimeoutTest extends FakeClusterFixture {
         assertFailure(read, ErrorCode.NO_QUORUM);
         assertFailure(longTimeout, ErrorCode.OUTCOME_UNKNOWN);
     }
+
+    @Test
+    void limitsNoRequestWithAnotherShortTimeout() {
+        cluster.handler = request -> {};
+        AppendOptions options = AppendOptions.DEFAULTS.withTimeout(SHORT_TIMEOUT.dividedBy(3));
+        List<CompletableFuture<AppendResult>> appends = Stream.generate(
+                        () -> client.appendAsync(STREAM, FakeCluster.createEvent(), options))
+                .limit(40)
+                .toList();
+
+        appends.forEach(append -> assertFailure(append, ErrorCode.OUTCOME_UNKNOWN));
+    }
 }

@@ -1,5 +1,8 @@
 package com.nivaro.velocity.protocol;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
 /**
  * The errors of a caller whose wall clock differs from cluster time by more than the node's {@code clock_tolerance}. A
  * difference is the caller's time minus cluster time, in milliseconds, and 0 within the tolerance.
@@ -12,6 +15,9 @@ public final class ClockDifferences {
     private static final String TIME_REFUSAL_PREFIX = "time must be ";
 
     private static final String FUTURE_REFUSAL_PREFIX = TIME_REFUSAL_PREFIX + "at most ";
+
+    private static final Pattern RETENTION_REFUSAL =
+            Pattern.compile(TIME_REFUSAL_PREFIX + "less than the retention of ([0-9]{1,18}) ms");
 
     private ClockDifferences() {}
 
@@ -41,9 +47,15 @@ public final class ClockDifferences {
 
     /**
      * Returns the difference that {@code refusal} shows by itself, or 0. It shows one if it takes {@code eventMillis} for too far
-     * ahead although that is about {@code callerMillis} or earlier. This needs no node's comparison, and so no tolerance.
+     * ahead although that is about {@code callerMillis} or earlier, or for expired although it is well within the retention by
+     * then. This needs no node's comparison, and so no tolerance.
      */
     public static long inferDifference(VelocityException refusal, long eventMillis, long callerMillis) {
+        Matcher retention = RETENTION_REFUSAL.matcher(String.valueOf(refusal.getMessage()));
+        if (retention.lookingAt()) {
+            long remainingMillis = eventMillis + Long.parseLong(retention.group(1)) - callerMillis;
+            return remainingMillis > Limits.MAX_FUTURE_MILLIS / 2 ? -remainingMillis : 0;
+        }
         long differenceMillis = callerMillis - (eventMillis - Limits.MAX_FUTURE_MILLIS);
         return String.valueOf(refusal.getMessage()).startsWith(FUTURE_REFUSAL_PREFIX)
                         && differenceMillis > Limits.MAX_FUTURE_MILLIS / 2

@@ -54,6 +54,7 @@ public final class ReadRequests {
             case LIST_EVENTS -> prepareListing(body);
             case READ_HISTORY -> prepareHistoryPage(body);
             case READ_STATE -> prepareStateRead(body);
+            case CHECK_ERASURE -> ErasureCheck.read(validator, components.erasures(), body);
             case READ_BINDING -> prepareBindingRead(body);
             case READ_OUTCOME -> prepareOutcomeRead(body);
             case READ_OUTCOME_FEED -> prepareFeedRead(body);

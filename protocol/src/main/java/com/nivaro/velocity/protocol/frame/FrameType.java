@@ -73,6 +73,8 @@ public enum FrameType {
     READ_HISTORY(
             121, Kind.READ, Target.PARTITION, Effect.NONE, Clock.IGNORED, Access.EXPORT_STREAM, Feature.HISTORY_READS),
     READ_STATE(65, Kind.READ, Target.KEY, Effect.NONE, Clock.LIMITS_STALENESS, Access.READ_STREAM),
+    CHECK_ERASURE(
+            160, Kind.READ, Target.KEY, Effect.NONE, Clock.IGNORED, Access.DECIDE_ON_STREAM, Feature.ERASURE_CHECKS),
     // Idempotency keys are shared by all streams, and a binding tells only that one is in use.
     READ_BINDING(22, Kind.READ, Target.PARTITION, Effect.NONE, Clock.IGNORED, Access.READ_ANY_STREAM_OUTCOME),
     READ_OUTCOME(23, Kind.READ, Target.PARTITION, Effect.NONE, Clock.IGNORED, Access.READ_STREAM_OUTCOME),

@@ -67,7 +67,7 @@ public final class UnroutedRequest {
                 body.writeByte(input.readByte());
                 copyKey(input, key);
             }
-            case ERASE -> copyKey(input, stream.keys().get(0));
+            case ERASE, CHECK_ERASURE -> copyKey(input, stream.keys().get(0));
             case READ_EVENT -> {
                 copyText(input, body, false);
                 copyKey(input, stream.keys().get(0));

@@ -47,6 +47,9 @@ public enum Feature {
 
     /** Manifests have checksums of the records, with which a replica proves a catch-up by records. */
     RECORD_CHECKSUMS(4),
+
+    /** A client checks that the primary key of a decision is not erased before it binds the idempotency key. */
+    ERASURE_CHECKS(4),
     ;
 
     private final int level;

@@ -159,7 +159,7 @@ final class ApiHandler {
             case READ_STATE ->
                 clock.labelAnswer(
                         client.readStateAsync(path.get(3), path.get(5), path.get(6), getReadOptions(target, clock)));
-            case LIST_EVENTS -> listEvents(path.get(3), target, body, clock);
+            case LIST_EVENTS -> listEvents(path.get(3), target, body, charge, clock);
             case ERASE ->
                 client.eraseAsync(
                                 path.get(3),
@@ -171,7 +171,7 @@ final class ApiHandler {
                 client.findOutcomeAsync(path.get(3), path.get(5), path.get(7), getReadOptions(target, clock))
                         .thenApply(outcome -> outcome.orElseThrow(() -> new VelocityException(
                                 ErrorCode.NOT_FOUND, "the decision has no outcome for this idempotency key")));
-            case READ_OUTCOMES -> readOutcomes(path.get(3), target, clock);
+            case READ_OUTCOMES -> readOutcomes(path.get(3), target, caller, clock);
             case STATUS -> client.getStatusAsync(target.getTimeout(STATUS_TIMEOUT_MILLIS));
             case METRICS -> metrics.scrapeAsync();
             case LIST_STREAMS ->
@@ -298,21 +298,31 @@ final class ApiHandler {
                                         .formatted(IDEMPOTENCY_KEY_HEADER))));
     }
 
-    private CompletableFuture<?> listEvents(String stream, RequestTarget target, ByteWriter body, ClockCheck clock) {
+    /** A listing holds nothing while it waits for its partition. Its page counts from its arrival. */
+    private CompletableFuture<?> listEvents(
+            String stream, RequestTarget target, ByteWriter body, ResultCharge charge, ClockCheck clock) {
         ListRequest request = StrictJsonReader.parseBody(body, RequestBodies::readListRequest);
         ReadOptions options = getReadOptions(target, clock);
-        return clock.labelAnswer(feedCalls.submitCall(
-                target.getTimeout(DEFAULT_TIMEOUT_MILLIS), () -> client.listEventsAsync(stream, request, options)));
+        return clock.labelAnswer(client.listEventsAsync(stream, request, options))
+                .thenApply(page -> {
+                    long byteCount = ResultCharge.estimateBytes(page) - HttpConnection.UNCOUNTED_BYTES;
+                    return byteCount <= 0 || charge.tryAddBytes(byteCount)
+                            ? page
+                            : charge.describeRefusal(ErrorCode.OVERLOADED);
+                });
     }
 
-    private CompletableFuture<?> readOutcomes(String stream, RequestTarget target, ClockCheck clock) {
+    private CompletableFuture<?> readOutcomes(String stream, RequestTarget target, Caller caller, ClockCheck clock) {
         String cursor = target.getValue("after");
         int limit = (int) target.getLong(
                 "limit", 1, VelocityClient.MAX_OUTCOME_PAGE_SIZE, VelocityClient.DEFAULT_OUTCOME_PAGE_SIZE);
         ReadOptions options = getReadOptions(target, clock);
         return feedCalls.submitCall(
+                // An unknown stream fails at once, so the consumers are bounded.
+                List.of(caller.principal().name(), stream),
                 target.getTimeout(DEFAULT_TIMEOUT_MILLIS),
-                () -> client.readOutcomesAsync(stream, "".equals(cursor) ? null : cursor, limit, options));
+                timeout -> client.readOutcomesAsync(
+                        stream, "".equals(cursor) ? null : cursor, limit, options.withTimeout(timeout)));
     }
 
     /** The default timeout grows by one millisecond per event of a batch. */

@@ -16,7 +16,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
@@ -305,7 +304,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                     keepAlive,
                     byteCount -> countBufferedBytes(byteCount, budget.getResponseLimitBytes()));
         } catch (BufferOverflowException _) {
-            ErrorCode code = head.method().equals(HttpMethod.POST) ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.OVERLOADED;
+            ErrorCode code = mayHaveEffect(head) ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.OVERLOADED;
             response = HttpResponses.encodeResponse(
                     context.alloc(), head, budget.describeExhaustion(code), keepAlive, _ -> true);
             releaseBufferedBytes();
@@ -364,6 +363,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void releaseBufferedBytes() {
         cancelTransferTimer();
         countBufferedBytes(0, Long.MAX_VALUE);
+    }
+
+    private static boolean mayHaveEffect(HttpRequest head) {
+        try {
+            Route route = Route.find(RequestTarget.parse(head.uri()).segments());
+            return route != null && route.hasEffect() && route.allowsMethod(head.method());
+        } catch (VelocityException _) {
+            // A request with a malformed target is not executed.
+            return false;
+        }
     }
 
     private static Problem describeOversizedBody() {

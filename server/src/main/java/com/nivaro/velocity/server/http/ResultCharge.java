@@ -3,8 +3,10 @@ package com.nivaro.velocity.server.http;
 import com.nivaro.velocity.client.Aggregates;
 import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.DecisionResult;
+import com.nivaro.velocity.client.EventPage;
 import com.nivaro.velocity.client.EventResult;
 import com.nivaro.velocity.client.KeyFeatures;
+import com.nivaro.velocity.client.ListedEvent;
 import com.nivaro.velocity.client.ReadResult;
 import com.nivaro.velocity.client.StateResult;
 import com.nivaro.velocity.client.StoredEvent;
@@ -52,6 +54,9 @@ final class ResultCharge {
             case ReadResult read -> estimateBytes(read.aggregates()) + estimateBytes(read.sources());
             case EventResult read -> estimateBytes(read.event());
             case StoredEvent event -> estimateBytes(event.fields());
+            case EventPage page -> sumBytes(page.events());
+            case ListedEvent event ->
+                estimateBytes(event.id()) + estimateBytes(event.fields()) + estimateBytes(event.decision());
             case StateResult read -> estimateBytes(read.state());
             case Problem problem -> estimateBytes(problem.detail());
             case null, default -> VALUE_BYTES;

@@ -90,6 +90,11 @@ enum Route {
         return this == APPEND || this == APPEND_BATCH || this == DECIDE;
     }
 
+    /** Returns whether a request can have taken effect although its response is dropped. */
+    boolean hasEffect() {
+        return isWrite() || this == ERASE;
+    }
+
     private boolean isProbe() {
         return this == HEALTH || this == READINESS;
     }

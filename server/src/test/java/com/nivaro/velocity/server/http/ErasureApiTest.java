@@ -25,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -123,6 +124,34 @@ class ErasureApiTest {
                             .aggregates()
                             .getLong("count"))
                     .isEqualTo(1);
+        }
+    }
+
+    @Test
+    void leavesTheIdempotencyKeyOfARefusedDecisionFree() throws IOException {
+        cluster.startAllNodes();
+        try (VelocityClient client = connectClient(ADMIN_SECRET);
+                VelocityClient application = connectClient(APPLICATION_SECRET)) {
+            client.append(STREAM, createCharge(KEPT_CARD, "m1"));
+            Token token = client.erase(STREAM, ERASED_CARD);
+            for (int nodeId : InProcessCluster.NODE_IDS) {
+                ReadOptions pinned = ReadOptions.DEFAULTS.withMinPosition(token).withPinnedNode(nodeId);
+                assertErased(() -> client.read(STREAM, "card", ERASED_CARD, pinned));
+            }
+
+            // Only the first has the hash key.
+            Map.of("hashed", client, "unrouted", application).forEach((key, caller) -> {
+                DecisionRequest refused =
+                        DecisionRequest.of("refund", key, ERASED_CARD).withEventId("411-m1");
+                assertThatThrownBy(() -> caller.decide(STREAM, refused))
+                        .hasFieldOrPropertyWithValue("code", ErrorCode.ERASED);
+                assertThat(caller.decide(
+                                        STREAM,
+                                        DecisionRequest.of("refund", key, KEPT_CARD)
+                                                .withEventId("550-m1"))
+                                .approved())
+                        .isTrue();
+            });
         }
     }
 

@@ -14,6 +14,7 @@ import com.nivaro.velocity.client.ListedEvent;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.ListRequestBody;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SplittableRandom;
@@ -198,6 +200,41 @@ class EventListTest {
                             .toList());
             return page.events().isEmpty();
         });
+    }
+
+    @Test
+    void servesListingsAndTheFeedWhileManyListingsWait() throws IOException {
+        Token token = client.append(STREAM, createCharge("e1", "waiting", 1)).getToken();
+        Map<Integer, Long> unreachedOffsets = token.getOffsets();
+        unreachedOffsets.replaceAll((_, offset) -> offset + (1L << 40));
+        String waitingRequest = RawHttpConnection.formatRequest(
+                "POST",
+                LIST.replace("30000", "600000") + "&min_position=" + Token.of(token.getClusterId(), unreachedOffsets),
+                "{'key':'waiting'}",
+                "Authorization: Bearer " + ANALYST_SECRET);
+        List<RawHttpConnection> connections = new ArrayList<>();
+        try (var http = new RawHttpConnection(cluster.getHttpPort(1))) {
+            // Exceeds the feed's limit of one page per 128 MiB of heap.
+            while (connections.size() < 8 + (Runtime.getRuntime().maxMemory() >> 27)) {
+                connections.add(new RawHttpConnection(cluster.getHttpPort(1)));
+                connections.getLast().send(waitingRequest);
+            }
+
+            for (int count = 0; count < 20; count++) {
+                assertThat(postList("{'key':'waiting'}").requireOk().get("events"))
+                        .hasSize(1);
+            }
+            http.send(RawHttpConnection.formatRequest(
+                    "GET",
+                    "/v1/streams/expiring/outcomes?timeout_ms=30000",
+                    "",
+                    "Authorization: Bearer " + ADMIN_SECRET));
+            assertThat(http.readResponse().requireOk().get("outcomes")).isEmpty();
+        } finally {
+            for (RawHttpConnection connection : connections) {
+                connection.close();
+            }
+        }
     }
 
     @Test

@@ -21,12 +21,13 @@ class FeedCallLimiterTest {
         List<CompletableFuture<String>> calls =
                 Stream.generate(CompletableFuture<String>::new).limit(8).toList();
         calls.forEach(
-                call -> assertThat(limiter.submitCall(TIMEOUT, () -> call)).isNotDone());
-        CompletableFuture<String> expired = limiter.submitCall(Duration.ofMillis(1), () -> completedFuture("expired"));
-        CompletableFuture<String> invalid = limiter.submitCall(TIMEOUT, () -> {
+                call -> assertThat(limiter.submitCall("a", TIMEOUT, _ -> call)).isNotDone());
+        CompletableFuture<String> expired =
+                limiter.submitCall("a", Duration.ofMillis(1), _ -> completedFuture("expired"));
+        CompletableFuture<String> invalid = limiter.submitCall("a", TIMEOUT, _ -> {
             throw new IllegalArgumentException("invalid");
         });
-        CompletableFuture<String> last = limiter.submitCall(TIMEOUT, () -> completedFuture("last"));
+        CompletableFuture<String> last = limiter.submitCall("a", TIMEOUT, _ -> completedFuture("last"));
 
         assertThatThrownBy(expired::join).cause().hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
         assertThat(last).isNotDone();
@@ -34,5 +35,22 @@ class FeedCallLimiterTest {
 
         assertThatThrownBy(invalid::join).hasRootCauseMessage("invalid");
         assertThat(last.join()).isEqualTo("last");
+    }
+
+    @Test
+    void runsOneCallOfEachOtherConsumerWhileTheFirstHoldsEveryPermit() {
+        for (int count = 0; count < 20; count++) {
+            assertThat(limiter.submitCall("a", TIMEOUT, _ -> new CompletableFuture<>()))
+                    .isNotDone();
+        }
+        var running = new CompletableFuture<Duration>();
+        CompletableFuture<Duration> first = limiter.submitCall("b", TIMEOUT, _ -> running);
+        CompletableFuture<Duration> second = limiter.submitCall("b", TIMEOUT, CompletableFuture::completedFuture);
+        assertThat(second).isNotDone();
+
+        running.complete(Duration.ZERO);
+
+        assertThat(first.join()).isZero();
+        assertThat(second.join()).as("the timeout that remains after the wait").isLessThan(TIMEOUT);
     }
 }

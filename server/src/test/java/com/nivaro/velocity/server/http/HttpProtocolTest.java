@@ -24,6 +24,8 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.JsonNode;
 
 /** Framing, limits and strict parsing, on a gateway whose node never answers. */
@@ -415,6 +417,19 @@ class HttpProtocolTest {
     void replacesResponseThatExceedsTheBudget() throws IOException {
         http.post(EVENTS + "/batch", "{'events':[" + "0,".repeat(9_999) + "0]}")
                 .requireProblem(504, "outcome_unknown", "100000");
+    }
+
+    /** The error names the unknown parameter, and so exceeds the budget on any route. */
+    @ParameterizedTest
+    @EnumSource(
+            value = Route.class,
+            names = {"APPEND", "APPEND_BATCH", "DECIDE", "ERASE", "READ_KEYS", "LIST_EVENTS"})
+    void reportsAnUnknownOutcomeOnlyForTheDroppedResponseOfAWrite(Route route) throws IOException {
+        boolean isRead = route == Route.READ_KEYS || route == Route.LIST_EVENTS;
+        gatewayBudget.addBytes(2 * BUDGET_BYTES);
+
+        http.postOnce(route.getPathPattern().replace('*', 's') + "?" + "p".repeat(20_000), "{}")
+                .requireProblem(isRead ? 429 : 504, isRead ? "overloaded" : "outcome_unknown", "100000");
     }
 
     @Test

@@ -7,6 +7,7 @@ import com.nivaro.velocity.client.internal.routing.Dispatcher;
 import com.nivaro.velocity.client.internal.routing.InFlightLimit;
 import com.nivaro.velocity.client.internal.routing.Request;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class Submitter {
     /** Responses are read between two batches of this size. */
     private static final int MAX_BATCH_SIZE = 2048;
+
+    /** Leaves room for the header of a frame. */
+    private static final int MAX_BODY_BYTES = Limits.MAX_REQUEST_FRAME_BYTES - 64;
 
     private static final long MAX_DRAIN_NANOS = TimeUnit.DAYS.toNanos(1);
 
@@ -91,6 +95,14 @@ public final class Submitter {
 
     public <T> Request<T> submit(Request<T> request) {
         request.setEventLoop(eventLoop);
+        // A node closes the connection at such a frame, which would fail the other requests on it at every resend.
+        if (request.getBodyLength() > MAX_BODY_BYTES) {
+            request.completeWithError(new VelocityException(
+                    ErrorCode.TOO_LARGE,
+                    "the request has %s bytes, above the limit of %s"
+                            .formatted(request.getBodyLength(), MAX_BODY_BYTES)));
+            return request;
+        }
         int limit = getInFlightLimit(request);
         if (!inFlight.tryAcquire(limit)) {
             request.completeWithError(

@@ -100,7 +100,8 @@ public final class Dispatcher {
         }
         if (timeoutNanos <= ConcurrencyLimit.MAX_TIMEOUT_NANOS
                 && (request.kind == Request.Kind.WRITE || canTryAnotherReplica(request))) {
-            request.permit = pool.getRoute(request.partition).getLimit(request).new Permit(nowNanos, timeoutNanos);
+            request.permit = pool.getRoute(request.partition).getLimit(request, timeoutNanos, nowNanos)
+            .new Permit(nowNanos, timeoutNanos);
         }
         table.add(request);
         if (request.kind == Request.Kind.CONFIRMATION) {

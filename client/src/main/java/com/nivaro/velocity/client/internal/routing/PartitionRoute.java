@@ -23,6 +23,7 @@ public final class PartitionRoute {
     private static final long LAG_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private static final int READ_CLASS_COUNT = 9;
+    private static final int TIMEOUT_CLASS_COUNT = computeTimeoutClass(ConcurrencyLimit.MAX_TIMEOUT_NANOS) + 1;
     private static final int REPLICA_COUNT = ClusterLayout.ZONE_COUNT;
     private static final long NOT_LAGGING = Long.MIN_VALUE;
     private static final int MAX_RETRIES_AT_FORMER_OWNER = 3;
@@ -37,7 +38,8 @@ public final class PartitionRoute {
     private final long[] probeNanos = new long[READ_CLASS_COUNT * REPLICA_COUNT];
 
     /** By read class, then for appends and for other writes: requests that wait for one thing do not limit the others. */
-    private final ConcurrencyLimit[] limits = new ConcurrencyLimit[READ_CLASS_COUNT + 2];
+    private final @Nullable ConcurrencyLimit[] limits =
+            new ConcurrencyLimit[(READ_CLASS_COUNT + 2) * TIMEOUT_CLASS_COUNT];
 
     private final AnswerWindow answerWindow = new AnswerWindow();
     private int ownerIndex = Request.NONE;
@@ -46,7 +48,6 @@ public final class PartitionRoute {
     PartitionRoute(int localIndex) {
         this.localIndex = localIndex;
         Arrays.fill(probeNanos, NOT_LAGGING);
-        Arrays.setAll(limits, index -> new ConcurrencyLimit(MonotonicClock.nanoTime()));
     }
 
     /** Groups reads by what they wait for: a replica that is too slow for one class can still serve another. */
@@ -68,11 +69,23 @@ public final class PartitionRoute {
         return TimeUnit.MILLISECONDS.toNanos(isSecondary && (readClass & MIN_POSITION) != 0 ? 10 : 8);
     }
 
-    ConcurrencyLimit getLimit(Request<?> request) {
-        return limits[
-                request.kind == Request.Kind.READ
-                        ? request.readClass
-                        : READ_CLASS_COUNT + (request.type == FrameType.APPEND ? 0 : 1)];
+    /** A timeout says nothing about requests with twice its time, which can be those of another caller of the HTTP API. */
+    ConcurrencyLimit getLimit(Request<?> request, long timeoutNanos, long nowNanos) {
+        int requestClass = request.kind == Request.Kind.READ
+                ? request.readClass
+                : READ_CLASS_COUNT + (request.type == FrameType.APPEND ? 0 : 1);
+        int index = requestClass * TIMEOUT_CLASS_COUNT + computeTimeoutClass(timeoutNanos);
+        ConcurrencyLimit limit = limits[index];
+        if (limit == null) {
+            limit = new ConcurrencyLimit(nowNanos);
+            limits[index] = limit;
+        }
+        return limit;
+    }
+
+    /** Returns 0 below about 1 ms, and one more for each doubling. */
+    private static int computeTimeoutClass(long timeoutNanos) {
+        return Long.SIZE - Long.numberOfLeadingZeros(timeoutNanos >> 20);
     }
 
     AnswerWindow getAnswerWindow() {

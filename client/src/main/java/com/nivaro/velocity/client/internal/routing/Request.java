@@ -126,6 +126,10 @@ public final class Request<T> extends ClientFuture<T> {
         this.decoder = decoder;
     }
 
+    public int getBodyLength() {
+        return bodyLength;
+    }
+
     void completeWithAnswer(T answer) {
         stopTimer(null);
         complete(answer);
@@ -218,7 +222,7 @@ public final class Request<T> extends ClientFuture<T> {
      */
     public static VelocityException getErrorAfterBinding(VelocityException cause) {
         return switch (cause.getCode()) {
-            case OVERLOADED, NO_QUORUM, IDENTITY_CONFLICT, ERASED -> cause;
+            case OVERLOADED, NO_QUORUM, IDENTITY_CONFLICT -> cause;
             default ->
                 new VelocityException(
                         ErrorCode.NO_QUORUM,
