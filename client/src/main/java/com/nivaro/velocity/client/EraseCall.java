@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** Erases a primary key in its partition, and then in all others if a secondary key contains it. */
+/** Erases a primary key in its partition. Below feature level 4, it then tells all others if a secondary key contains the key. */
 final class EraseCall {
     private EraseCall() {}
 

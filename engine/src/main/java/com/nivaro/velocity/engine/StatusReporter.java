@@ -40,6 +40,9 @@ final class StatusReporter {
             if (unpurgedCount > 0) {
                 counters.merge(ShardStatus.UNPURGED_ERASURE_COUNT, (long) unpurgedCount, Long::sum);
             }
+            if (replica.getRaft().isOwner() && replica.getState().hasUnfinishedErasure()) {
+                counters.merge(ShardStatus.UNFINISHED_ERASURE_COUNT, 1L, Long::sum);
+            }
             long timeMillis =
                     Math.max(replica.getState().getLogTime(), context.clock().getTimeMillis());
             if (replica.getRaft().isOwner() && replica.getState().refusesAnyDecision(timeMillis)) {

@@ -43,6 +43,7 @@ import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.processor.state.PartitionLineage;
 import com.nivaro.velocity.processor.state.PurgeBounds;
 import com.nivaro.velocity.processor.state.TimeSteps;
+import com.nivaro.velocity.processor.state.TombstoneForwarding;
 import com.nivaro.velocity.protocol.LostOffsets;
 import com.nivaro.velocity.protocol.SchemaReadiness;
 import com.nivaro.velocity.protocol.Timelines;
@@ -309,6 +310,16 @@ public final class PartitionState implements AutoCloseable {
 
     public Tombstones getTombstones() {
         return components.erasures().getTombstones();
+    }
+
+    public TombstoneForwarding getTombstoneForwarding() {
+        return components.erasures().getForwarding();
+    }
+
+    /** Returns whether a key is erased here that another partition may still have in a secondary key. */
+    public boolean hasUnfinishedErasure() {
+        TombstoneForwarding forwarding = getTombstoneForwarding();
+        return forwarding.hasUnconfirmedDeltas(components.outbox()) || forwarding.hasBacklog();
     }
 
     public ArchiveProgress getArchive() {

@@ -17,8 +17,11 @@ public final class Limits {
     public static final long MAX_FUTURE_MILLIS = 10_000;
     public static final long MAX_TIMEOUT_MILLIS = 600_000;
 
-    /** The erased keys that one partition records. Each of its checkpoints has them all, in about 50 bytes each. */
+    /** The erased keys of one stream beyond which a partition refuses an erasure. Each of its checkpoints has them all, in about 50 bytes each. */
     public static final int MAX_TOMBSTONE_COUNT = 100_000;
+
+    /** Those up to which it takes the tombstones of other partitions, which may have erased keys at the same time. */
+    public static final int MAX_FORWARDED_TOMBSTONE_COUNT = 2 * MAX_TOMBSTONE_COUNT;
 
     private Limits() {}
 }

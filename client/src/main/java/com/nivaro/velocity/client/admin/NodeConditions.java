@@ -80,11 +80,18 @@ public record NodeConditions(int nodeId, Map<String, Long> counters) {
 
     /** Returns the progress of the removal of erased keys, which is no problem. */
     public List<String> listPurgeNotes() {
+        List<String> notes = new ArrayList<>();
+        long partitionCount = getCounter(ShardStatus.UNFINISHED_ERASURE_COUNT);
+        if (partitionCount > 0) {
+            notes.add("node %s is still sending the erasures of %s partition(s) to the secondary keys of the others"
+                    .formatted(nodeId, partitionCount));
+        }
         long erasureCount = getCounter(ShardStatus.UNPURGED_ERASURE_COUNT);
-        return erasureCount == 0
-                ? List.of()
-                : List.of("node %s has yet to remove %s erased key(s) from the files of its replicas"
-                        .formatted(nodeId, erasureCount));
+        if (erasureCount > 0) {
+            notes.add("node %s has yet to remove %s erased key(s) from the files of its replicas"
+                    .formatted(nodeId, erasureCount));
+        }
+        return notes;
     }
 
     /** Returns why this node and {@code peer} cannot serve together, apart from their own problems. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class ErasureGuard {
     private final PartitionState state;
 
-    /** Those that are logged but not applied. They can still be lost. */
+    /** Includes those that are logged but not applied, which can still be lost. */
     private Tombstones pending = Tombstones.EMPTY;
 
     ErasureGuard(PartitionState state) {
@@ -37,16 +37,19 @@ final class ErasureGuard {
 
     /** Must get each write that is logged. */
     void observeWrite(PreparedWrite write) {
-        if (write instanceof PreparedErasure erasure) {
+        if (write instanceof PreparedErasure erasure
+                && !pending.contains(erasure.tombstone())
+                && !state.getTombstones().contains(erasure.tombstone())) {
             pending = pending.withEntry(new Tombstones.Entry(erasure.tombstone(), 0, 0));
         }
     }
 
+    /** They are applied in order, and each is removed with the last one, so that an entry costs no scan. */
     void removeAppliedTombstones() {
-        if (!pending.isEmpty()) {
-            pending = new Tombstones(pending.listEntries().stream()
-                    .filter(entry -> !state.getTombstones().contains(entry.tombstone()))
-                    .toList());
+        if (!pending.isEmpty()
+                && state.getTombstones()
+                        .contains(pending.listEntries().getLast().tombstone())) {
+            pending = Tombstones.EMPTY;
         }
     }
 }

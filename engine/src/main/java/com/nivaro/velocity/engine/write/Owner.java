@@ -53,6 +53,7 @@ public final class Owner {
     private final SchemaUpdater schemaUpdater;
     private final Backfiller backfiller;
     private final ErasureGuard erasureGuard;
+    private final TombstoneForwarder tombstoneForwarder;
     private final Consumer<PendingWrite> writeQueue = this::addWrite;
     /** The writes that wait for {@link #latchArrivals}. */
     private final List<PendingWrite> arrivals = new ArrayList<>();
@@ -91,6 +92,7 @@ public final class Owner {
         schemaUpdater = new SchemaUpdater(context.schemas(), state, proposer);
         backfiller = new Backfiller(context, raft, state, storage, checkpointer);
         erasureGuard = new ErasureGuard(state);
+        tombstoneForwarder = new TombstoneForwarder(host, state, proposer);
         // A pending version can wait for log time to advance, which a change of owner must not postpone.
         nextDigestNanos = state.getSchema().isPending()
                 ? nowNanos
@@ -169,6 +171,7 @@ public final class Owner {
         }
         if (clock.isKnown()) {
             addCompletedWrites(nowNanos);
+            tombstoneForwarder.proposeBacklog(nowNanos);
         }
         // During a shortage writes are refused, so only this command advances log time, which frees window memory.
         // On an idle partition it lets expired and erased events leave the disk, and time complete a pending version.
@@ -203,7 +206,8 @@ public final class Owner {
         long deadline = isChangingSchema() ? Instants.NO_DEADLINE : backfiller.poll(writeQueue, nowNanos);
         latchArrivals();
         deadline = Math.min(deadline, lookups.poll(nowNanos));
-        return ((lookups.hasCompleted() && clock.isKnown()) || schemaUpdater.canPropose(pendingWeight > 0))
+        return (((lookups.hasCompleted() || tombstoneForwarder.canPropose()) && clock.isKnown())
+                                || schemaUpdater.canPropose(pendingWeight > 0))
                         && raft.canPropose()
                         && !proposer.isSteppingTime()
                 ? nowNanos
@@ -270,6 +274,7 @@ public final class Owner {
                 fenceCount += write.prepared.addsFence() ? 1 : 0;
                 backfiller.observeWrite(write);
                 erasureGuard.observeWrite(write.prepared);
+                tombstoneForwarder.prepareWrite(write.prepared, nowNanos);
                 proposer.addWrite(write, nowNanos);
             }
         }

@@ -221,6 +221,9 @@ public final class EntryApplier {
         public void addRuns(DeltaRun.Decoder runDecoder, ByteReader body, long baseTime) {
             Inbox inbox = components.inbox();
             while (inbox.acceptRun(runDecoder, body, decoder)) {
+                if (inbox.hasTombstones()) {
+                    addTombstones();
+                }
                 while (decoder.hasRemaining()) {
                     Step step = addStep(body.getArray(), sink);
                     step.start = decoder.getOffset();
@@ -236,6 +239,17 @@ public final class EntryApplier {
         @Override
         public void applySteps() {
             EntryApplier.this.applySteps(entry.getArray(), sink);
+        }
+
+        /** The command takes its offset after its deltas, and a purge needs one that exceeds those of earlier commands. */
+        private void addTombstones() {
+            applySteps();
+            ApplyProgress progress = components.progress();
+            while (decoder.hasRemaining()) {
+                components
+                        .erasures()
+                        .addTombstone(Inbox.readTombstone(decoder), progress.getOffset() + 1, progress.getLogTime());
+            }
         }
     }
 

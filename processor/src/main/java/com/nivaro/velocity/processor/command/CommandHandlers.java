@@ -68,6 +68,7 @@ public final class CommandHandlers {
             case FENCE_DECISIONS -> fromEffect(_ -> progress.getFences().applyFence());
 
             case ERASE -> requests::applyErasure;
+            case FORWARD_TOMBSTONES -> fromEffect(requests::applyTombstoneForwarding);
             case DELIVER_RUNS -> fromFirstPass(deltas::scheduleRuns);
             case SKIP_DELTAS -> fromFirstPass(deltas::applySkip);
             case MARK_INEXACT -> fromEffect(_ -> components.inbox().applyInexactCommand(progress.getLogTime()));

@@ -11,6 +11,7 @@ import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.request.PreparedAppend;
 import com.nivaro.velocity.processor.state.ApplyProgress;
 import com.nivaro.velocity.processor.state.PartitionComponents;
+import com.nivaro.velocity.processor.state.TombstoneForwarding;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -102,12 +103,15 @@ record RequestHandlers(PartitionComponents components, StreamAppliers streams, H
                 components.progress().getLogTime());
     }
 
-    /** A secondary key that is added later gets no event of the erased key, so the current schema decides on a broadcast. */
+    /** Below feature level 4, the answer asks the client to send the tombstone to the other partitions. */
     void applyErasure(ByteReader body, @Nullable AnswerSink sink) {
         Tombstone tombstone = Tombstone.read(body);
         ApplyProgress progress = components.progress();
+        TombstoneForwarding forwarding = components.erasures().getForwarding();
         components.erasures().addTombstone(tombstone, progress.getOffset(), progress.getLogTime());
         components.stateUpdates().removeErasedUpdates(components.erasures().getTombstones());
+        // A repetition sends it again, because accepted data loss can have taken it from another partition.
+        forwarding.forwardTombstone(tombstone, components.outbox(), progress.getOffset());
         AnswerSink.writeAnswer(
                 sink,
                 answer -> ErasureAnswer.write(
@@ -115,17 +119,21 @@ record RequestHandlers(PartitionComponents components, StreamAppliers streams, H
                         progress.getEpoch(),
                         progress.getOffset(),
                         tombstone,
-                        hasPrimaryKeyInSecondaryKey(tombstone.streamId())
+                        forwarding.needsForwarding(components.getSchema(), tombstone.streamId())
+                                        && !forwarding.hasStarted(tombstone.streamId())
                                 ? components.outbox().listLastSequences()
                                 : List.of()));
     }
 
-    /** The tombstone of another partition can be of a stream that this one does not have yet. */
-    private boolean hasPrimaryKeyInSecondaryKey(int streamId) {
-        return components.getSchema().getStreams().stream()
-                .filter(stream -> stream.id() == streamId)
-                .anyMatch(stream -> stream.keys().stream()
-                        .anyMatch(key -> key.isSecondary() && stream.findPrimaryFieldIndex(key) >= 0));
+    void applyTombstoneForwarding(ByteReader body) {
+        components
+                .erasures()
+                .getForwarding()
+                .applyCommand(
+                        body,
+                        components.erasures().getTombstones(),
+                        components.outbox(),
+                        components.progress().getOffset());
     }
 
     private void putRecord(ByteReader body) {

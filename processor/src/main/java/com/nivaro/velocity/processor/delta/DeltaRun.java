@@ -64,6 +64,11 @@ public final class DeltaRun {
         return lastSequence;
     }
 
+    /** Returns whether the deltas are tombstones, and no window inputs. */
+    public boolean hasTombstones() {
+        return type == DeltaType.TOMBSTONE;
+    }
+
     public int getDeltaBytes() {
         return deltasLength;
     }

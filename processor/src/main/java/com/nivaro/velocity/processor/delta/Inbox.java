@@ -4,6 +4,7 @@ import com.nivaro.velocity.processor.aggregate.InexactTotals;
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.SizePrefix;
+import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
@@ -117,7 +118,13 @@ public final class Inbox {
             received.wrapDeltas(uncheckedDeltas);
             int inputCount = received.type == DeltaType.TIMELINE_START ? 0 : received.deltaCount;
             for (int index = 0; index < inputCount; index++) {
-                lastEventTime = windows.transcodeDelta(uncheckedDeltas, baseTime, body);
+                if (received.hasTombstones()) {
+                    body.writeSizedBytes(readTombstone(uncheckedDeltas)
+                            .write(new ByteWriter())
+                            .toByteArray());
+                } else {
+                    lastEventTime = windows.transcodeDelta(uncheckedDeltas, baseTime, body);
+                }
             }
             uncheckedDeltas.requireEnd();
             SizePrefix.endContent(body, prefixOffset);
@@ -155,6 +162,19 @@ public final class Inbox {
             }
         }
         return false;
+    }
+
+    /** Returns whether the deltas of the accepted run are for {@link #readTombstone}, and no window inputs. */
+    public boolean hasTombstones() {
+        return run.hasTombstones();
+    }
+
+    /** Consumes one {@link DeltaType#TOMBSTONE}. */
+    public static Tombstone readTombstone(ByteReader deltas) {
+        ByteReader content = new ByteReader(deltas.readSizedBytes());
+        Tombstone tombstone = Tombstone.read(content);
+        content.requireEnd();
+        return tombstone;
     }
 
     /** Returns whether {@link #checkLoss} must be called directly after the deltas of the accepted run are applied. */

@@ -4,6 +4,7 @@ import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.OutboxRecord;
 import com.nivaro.velocity.processor.format.SizePrefix;
 import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
@@ -170,6 +171,17 @@ public final class Outbox implements AutoCloseable {
     public void broadcastDelta(long sourceOffset, ByteWriter input) {
         for (int destination = 0; destination < trimmedSequences.length; destination++) {
             addUnkeyedDelta(destination, input.getArray(), 0, input.getSize(), sourceOffset);
+        }
+    }
+
+    /** Queues a {@link DeltaType#TOMBSTONE} for every other partition. */
+    public void broadcastTombstone(long sourceOffset, Tombstone tombstone) {
+        byte[] encoded = tombstone.write(new ByteWriter()).toByteArray();
+        for (int destination = 0; destination < trimmedSequences.length; destination++) {
+            if (destination != partition) {
+                getDeltaBuffer(sourceOffset).writeSizedBytes(encoded);
+                openRuns.endDelta(destination, DeltaType.TOMBSTONE, KeyFingerprints.ANY_KEY, sourceOffset);
+            }
         }
     }
 

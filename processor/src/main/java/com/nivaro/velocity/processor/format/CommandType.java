@@ -151,6 +151,9 @@ public enum CommandType {
     /** From feature level 3: the {@code Tombstone} of a primary key. A repetition has no effect. */
     ERASE(90, Offset.NEXT, END_WRITES),
 
+    /** From feature level 4: the {@code var} stream whose {@code TombstoneForwarding} starts or continues. */
+    FORWARD_TOMBSTONES(91, Offset.NEXT, END_WRITES),
+
     /** Answers with its position and the partition's timelines. The body is empty. */
     MARK_HISTORY(45, Offset.NEXT, END_WRITES),
 

@@ -7,42 +7,42 @@ import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import java.util.Arrays;
-import java.util.Collections;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The erased primary keys that a partition knows, in the order of their erasure. Immutable, so any thread may use it.
- * A key that is not erased costs its CRC and one bit of a filter.
+ * A key that is not erased costs its CRC and one bit of a filter. Only one thread may call {@link #withEntry}.
  */
 public final class Tombstones {
     public static final Tombstones EMPTY = new Tombstones(List.of());
 
-    private static final int MIN_FILTER_BITS_PER_ENTRY = 16;
-
     /** A tombstone with the offset and the log time of its command. */
     public record Entry(Tombstone tombstone, long offset, long logTime) {}
 
-    private final List<Entry> entries;
+    /** Its first {@link #size} entries are those of this instance. */
+    private final TombstoneTable table;
 
-    /** Sorted. The upper half of each is a key hash, and the lower half the index of its entry. */
-    private final long[] index;
+    private final int size;
 
-    /** The number of bits is a power of two. */
-    private final long[] filter;
+    /** Never modified after the construction. */
+    private final Map<Integer, Integer> countByStreamId;
 
     public Tombstones(List<Entry> entries) {
-        this(List.copyOf(entries), new long[entries.size()], new long[computeFilterLength(entries.size())]);
-        for (int entryIndex = 0; entryIndex < index.length; entryIndex++) {
-            addEntry(entryIndex, entryIndex);
+        this(new TombstoneTable(entries.size()), entries.size(), new HashMap<>());
+        for (int index = 0; index < size; index++) {
+            table.tryAppend(index, entries.get(index));
+            countByStreamId.merge(entries.get(index).tombstone().streamId(), 1, Integer::sum);
         }
-        Arrays.sort(index);
     }
 
-    private Tombstones(List<Entry> entries, long[] index, long[] filter) {
-        this.entries = entries;
-        this.index = index;
-        this.filter = filter;
+    private Tombstones(TombstoneTable table, int size, Map<Integer, Integer> countByStreamId) {
+        this.table = table;
+        this.size = size;
+        this.countByStreamId = countByStreamId;
     }
 
     public static Tombstones read(ByteReader reader) {
@@ -52,50 +52,56 @@ public final class Tombstones {
 
     public void write(ByteWriter writer) {
         writer.writeList(
-                entries,
+                listEntries(),
                 (entry, out) -> entry.tombstone()
                         .write(out)
                         .writeVarLong(entry.offset())
                         .writeVarLong(entry.logTime()));
     }
 
-    /** Copies the arrays, and builds them again only when the filter doubles. */
+    /** Shares the table, and builds another only when that doubles. */
     public Tombstones withEntry(Entry entry) {
-        Entry[] extended = entries.toArray(new Entry[index.length + 1]);
-        extended[index.length] = entry;
-        if (computeFilterLength(extended.length) != filter.length) {
-            return new Tombstones(Arrays.asList(extended));
+        if (!table.tryAppend(size, entry)) {
+            List<Entry> extended = new ArrayList<>(listEntries());
+            extended.add(entry);
+            return new Tombstones(extended);
         }
-        var result = new Tombstones(
-                Collections.unmodifiableList(Arrays.asList(extended)),
-                Arrays.copyOf(index, extended.length),
-                filter.clone());
-        int slot = ~Arrays.binarySearch(index, (long) entry.tombstone().keyHash() << Integer.SIZE | index.length);
-        System.arraycopy(index, slot, result.index, slot + 1, index.length - slot);
-        result.addEntry(index.length, slot);
-        return result;
+        Map<Integer, Integer> counts = new HashMap<>(countByStreamId);
+        counts.merge(entry.tombstone().streamId(), 1, Integer::sum);
+        return new Tombstones(table, size + 1, counts);
     }
 
     public boolean isEmpty() {
-        return index.length == 0;
+        return size == 0;
     }
 
     public List<Entry> listEntries() {
-        return entries;
+        return table.listEntries(size);
+    }
+
+    public int countStream(int streamId) {
+        return countByStreamId.getOrDefault(streamId, 0);
     }
 
     /** Returns the number of entries whose offset exceeds {@code offset}. */
     public int countAfter(long offset) {
-        int count = 0;
-        while (count < entries.size() && entries.get(entries.size() - 1 - count).offset() > offset) {
-            count++;
+        int low = 0;
+        for (int high = size; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (table.getEntry(middle).offset() > offset) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
         }
-        return count;
+        return size - low;
     }
 
     public boolean contains(Tombstone tombstone) {
-        for (int slot = findFirstSlot(tombstone.keyHash()); hasKeyHash(slot, tombstone.keyHash()); slot++) {
-            if (entries.get((int) index[slot]).tombstone().equals(tombstone)) {
+        for (int index = table.findNewestIndex(tombstone.keyHash());
+                index != TombstoneTable.NO_ENTRY;
+                index = table.findPreviousIndex(index)) {
+            if (index < size && table.getEntry(index).tombstone().equals(tombstone)) {
                 return true;
             }
         }
@@ -104,19 +110,29 @@ public final class Tombstones {
 
     /** Returns whether the {@code text} in a range of {@code array} is an erased primary key of the stream. */
     public boolean containsKey(int streamId, byte[] array, int keyOffset, int keyLength) {
+        return findEntry(streamId, array, keyOffset, keyLength) != null;
+    }
+
+    /** Returns the entry that {@link #containsKey} finds. */
+    public @Nullable Entry findEntry(int streamId, byte[] array, int keyOffset, int keyLength) {
         if (isEmpty()) {
-            return false;
+            return null;
         }
         int keyHash = (int) ClusterLayout.hashKey(array, keyOffset, keyLength);
-        if ((filter[getFilterIndex(keyHash)] & 1L << keyHash) == 0) {
-            return false;
+        if (!table.mayContain(keyHash)) {
+            return null;
         }
-        for (int slot = findFirstSlot(keyHash); hasKeyHash(slot, keyHash); slot++) {
-            if (entries.get((int) index[slot]).tombstone().matchesKey(streamId, array, keyOffset, keyLength)) {
-                return true;
+        for (int index = table.findNewestIndex(keyHash);
+                index != TombstoneTable.NO_ENTRY;
+                index = table.findPreviousIndex(index)) {
+            Tombstone tombstone = table.getEntry(index).tombstone();
+            if (index < size
+                    && tombstone.keyHash() == keyHash
+                    && tombstone.matchesKey(streamId, array, keyOffset, keyLength)) {
+                return table.getEntry(index);
             }
         }
-        return false;
+        return null;
     }
 
     /** The same for the {@code text} that starts at {@code keyOffset}. */
@@ -174,29 +190,5 @@ public final class Tombstones {
     /** Returns whether no answer may have the value of an outcome record or of a feed record, be it purged or not. */
     public boolean hidesOutcome(byte[] value) {
         return OutcomeRecord.isErased(value) || coversOutcome(value);
-    }
-
-    private static int computeFilterLength(int entryCount) {
-        return Math.max(1, 2 * Integer.highestOneBit(entryCount) * MIN_FILTER_BITS_PER_ENTRY / Long.SIZE);
-    }
-
-    /** Only for an instance that is being built. */
-    private void addEntry(int entryIndex, int slot) {
-        int keyHash = entries.get(entryIndex).tombstone().keyHash();
-        index[slot] = (long) keyHash << Integer.SIZE | entryIndex;
-        filter[getFilterIndex(keyHash)] |= 1L << keyHash;
-    }
-
-    private int getFilterIndex(int keyHash) {
-        return keyHash >>> 6 & (filter.length - 1);
-    }
-
-    private int findFirstSlot(int keyHash) {
-        int slot = Arrays.binarySearch(index, (long) keyHash << Integer.SIZE);
-        return slot < 0 ? ~slot : slot;
-    }
-
-    private boolean hasKeyHash(int slot, int keyHash) {
-        return slot < index.length && (int) (index[slot] >> Integer.SIZE) == keyHash;
     }
 }

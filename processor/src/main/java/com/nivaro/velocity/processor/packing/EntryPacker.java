@@ -113,7 +113,9 @@ public final class EntryPacker {
         body.readVarLong();
         while (body.hasRemaining()) {
             int deltaBytes = run.read(body).getDeltaBytes();
-            addInputs(body.getOffset() - deltaBytes, body.getOffset());
+            if (!run.hasTombstones()) {
+                addInputs(body.getOffset() - deltaBytes, body.getOffset());
+            }
         }
     }
 

@@ -254,11 +254,13 @@ public final class RequestValidator {
 
     private PreparedWrite prepareErasure(Tombstone tombstone) {
         Tombstones tombstones = components.erasures().getTombstones();
-        if (tombstones.listEntries().size() >= Limits.MAX_TOMBSTONE_COUNT && !tombstones.contains(tombstone)) {
+        int limit = tombstone.findPartition(partitionCount) == partition
+                ? Limits.MAX_TOMBSTONE_COUNT
+                : Limits.MAX_FORWARDED_TOMBSTONE_COUNT;
+        if (tombstones.countStream(tombstone.streamId()) >= limit && !tombstones.contains(tombstone)) {
             throw new VelocityException(
                     ErrorCode.TOO_LARGE,
-                    "partition=%s has reached its limit of %s erased keys"
-                            .formatted(partition, Limits.MAX_TOMBSTONE_COUNT));
+                    "partition=%s has reached its limit of %s erased keys in this stream".formatted(partition, limit));
         }
         return new PreparedErasure(tombstone);
     }

@@ -44,6 +44,12 @@ public record CheckpointSection(
                     components -> components.erasures().captureCheckpoint(),
                     (components, section) -> components.erasures().restoreCheckpoint(section)),
             new CheckpointSection(
+                    41,
+                    (components, section) ->
+                            components.erasures().getForwarding().writeCheckpoint(section),
+                    (components, section) ->
+                            components.erasures().getForwarding().restoreCheckpoint(section)),
+            new CheckpointSection(
                     3,
                     (components, section) -> components.windows().getSnapshots().writeCheckpoint(section),
                     (components, section) -> components.windows().getSnapshots().restoreCheckpoint(section)));

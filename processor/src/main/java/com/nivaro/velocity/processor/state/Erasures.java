@@ -13,7 +13,12 @@ import java.util.function.Consumer;
 
 /** The current {@link Tombstones} of a partition. An erasure is final: its key takes no further write. */
 public final class Erasures {
+    private final TombstoneForwarding forwarding;
     private Tombstones tombstones = Tombstones.EMPTY;
+
+    Erasures(int partition, int partitionCount) {
+        forwarding = new TombstoneForwarding(partition, partitionCount);
+    }
 
     public static VelocityException createRefusal() {
         return new VelocityException(ErrorCode.ERASED, "the primary key has been erased, and can never be used again");
@@ -21,6 +26,10 @@ public final class Erasures {
 
     public Tombstones getTombstones() {
         return tombstones;
+    }
+
+    public TombstoneForwarding getForwarding() {
+        return forwarding;
     }
 
     /** Returns false if the key was erased already. */

@@ -40,7 +40,7 @@ public record PartitionComponents(
         RecentRecords records = new RecentRecords(hashSeed, digest);
         ApplyProgress progress = new ApplyProgress();
         digest.setWindows(new WindowProbes(windows, progress::getLogTime));
-        Erasures erasures = new Erasures();
+        Erasures erasures = new Erasures(partition, partitionCount);
         windows.setTombstoneSource(erasures::getTombstones);
         return new PartitionComponents(
                 progress,

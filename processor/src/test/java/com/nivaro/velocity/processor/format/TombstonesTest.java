@@ -6,7 +6,10 @@ import com.nivaro.velocity.processor.Requests;
 import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TombstonesTest {
@@ -42,6 +45,29 @@ class TombstonesTest {
 
         assertThat(earlier.containsKey(0, key, 0)).isFalse();
         assertThat(later.containsKey(0, key, 0)).isTrue();
+    }
+
+    @Test
+    void addsAnEntryWithoutCopyingTheOthersOrChangingAnEarlierInstance() {
+        List<Tombstones.Entry> entries = IntStream.range(0, 90_000)
+                .mapToObj(index -> new Tombstones.Entry(
+                        Tombstone.create(0, encodeKey(index), 0, encodeKey(index).length), index, 7))
+                .toList();
+        Tombstones earlier = new Tombstones(entries.subList(0, 89_000));
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        Tombstones later = earlier;
+        for (Tombstones.Entry entry : entries.subList(89_000, 90_000)) {
+            later = later.withEntry(entry);
+        }
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(4_000_000);
+
+        Tombstones branch = earlier.withEntry(entries.getLast());
+        assertThat(later.listEntries()).isEqualTo(entries);
+        assertThat(later.countAfter(88_999)).isEqualTo(1_000);
+        assertThat(earlier.containsKey(0, encodeKey(89_000), 0)).isFalse();
+        assertThat(branch.containsKey(0, encodeKey(89_000), 0)).isFalse();
+        assertThat(branch.containsKey(0, encodeKey(89_999), 0)).isTrue();
     }
 
     private static byte[] encodeKey(int index) {
