@@ -238,6 +238,10 @@ public final class WireFormat {
             ByteReader content = new ByteReader(reader.readSizedBytes());
             if (content.hasRemaining()) {
                 keys[keyIndex] = new KeyValues(readHeader(content.readVarInt(), content), readValues(content));
+                // A key with `first` or `last` ends with the aggregates that return hashes, and no field is sensitive.
+                if (content.hasRemaining() && content.readCount() > 0) {
+                    throw new IllegalStateException("keyIndex=%s reports a hashed aggregate".formatted(keyIndex));
+                }
                 content.requireEnd();
             }
         }
