@@ -52,7 +52,7 @@ public final class FeedRecord {
                 || OutcomeRecord.getSentBody(value).readIdempotencyKey().isEmpty();
     }
 
-    static boolean isSpan(byte[] value) {
+    public static boolean isSpan(byte[] value) {
         return value.length > 0 && value[0] == SPAN_VERSION;
     }
 

@@ -61,7 +61,12 @@ public final class OutcomeRecord {
 
     /** Returns the reason of a decline, which is empty for an approval. */
     public static String getReason(byte[] value) {
-        return EncodedOutcome.read(openValue(value), 0).reason();
+        return decodeOutcome(value).reason();
+    }
+
+    /** The partition of its position is 0. */
+    public static EncodedOutcome decodeOutcome(byte[] value) {
+        return EncodedOutcome.read(openValue(value), 0);
     }
 
     public static long getOffset(byte[] value) {

@@ -84,6 +84,10 @@ public final class RecordKeys {
         return (array[keyOffset] & KIND_MASK) == KIND_OUTCOME;
     }
 
+    public static boolean isBindingKey(byte[] key) {
+        return (key[0] & KIND_MASK) == KIND_BINDING;
+    }
+
     public static boolean isFeedKey(byte[] key) {
         return (key[0] & KIND_MASK) == KIND_FEED;
     }

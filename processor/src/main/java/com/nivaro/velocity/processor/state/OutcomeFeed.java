@@ -39,6 +39,11 @@ public final class OutcomeFeed {
         return feedByStream.get(streamId).count;
     }
 
+    /** Returns whether a release after 0.1.0 has logged a guarded append of the stream. */
+    boolean hasExpiringOutcomes(int streamId) {
+        return feedByStream.get(streamId).latestTime != 0;
+    }
+
     public ExpiredOutcomeRanges getExpiredRanges(int streamId) {
         return feedByStream.get(streamId).expiredRanges;
     }
