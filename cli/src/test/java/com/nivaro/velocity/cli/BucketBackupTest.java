@@ -11,12 +11,13 @@ import com.nivaro.velocity.testkit.cluster.LocalSecrets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,6 +26,8 @@ import tools.jackson.databind.JsonNode;
 /** The backup and restore commands with an encrypted target in a real S3-compatible server. */
 @Tag("extended")
 final class BucketBackupTest {
+    private static final Duration LATENCY = Duration.ofMillis(200);
+
     @TempDir
     Path directory;
 
@@ -90,6 +93,45 @@ final class BucketBackupTest {
         }
     }
 
+    @Test
+    void waitsForItsClusterAndIsTakenOverAndFencedAtTheLatencyOfARealBucket() throws IOException, InterruptedException {
+        Path source = directory.resolve("source");
+        Path restored = directory.resolve("restored");
+        List<Process> followers = new ArrayList<>();
+        try (var server = new SeaweedServer(directory.resolve("server"));
+                var proxy = new FaultyProxy(server.getEndpoint())) {
+            String archive = " s3://%s/archive --s3-endpoint %s".formatted(SeaweedServer.BUCKET, proxy.getEndpoint());
+            runCommand("cluster start --shards 1 --partitions 3", source).getOutput();
+            runCommand("cluster stop", source).getOutput();
+            followers.add(startFollower(archive + " --no-encryption", source));
+            readUntil(followers.getFirst(), "retrying: no answer");
+            runCommand("cluster start", source).getOutput();
+            readUntil(followers.getFirst(), "following:");
+
+            proxy.setFault((_, upstream) -> {
+                Thread.sleep(LATENCY);
+                return upstream.forwardRequest();
+            });
+            followers.add(startFollower(archive + " --no-encryption", source));
+            readUntil(followers.getFirst(), "velocity: another `velocity backup --follow` has taken over");
+            readUntil(followers.getLast(), "following:");
+
+            String restore = "restore --fence-running --shards 1" + archive;
+            assertThat(runCommand(restore, restored).getError()).contains("--secret-file");
+            assertThat(followers.getLast().isAlive()).isTrue();
+            runCommand(restore + " --secret-file " + new LocalSecrets(source).getSecretFile(), restored)
+                    .getOutput();
+            assertThat(readUntil(followers.getLast(), "velocity: a restore has fenced"))
+                    .contains("pausing:");
+        } finally {
+            for (Process follower : followers) {
+                follower.destroyForcibly().waitFor();
+            }
+            new LocalCluster(source).deleteCluster();
+            new LocalCluster(restored).deleteCluster();
+        }
+    }
+
     private static int countCharges(Path cluster) {
         return runCommand("get --json transactions merchant m1", cluster)
                 .getJson()
@@ -99,22 +141,37 @@ final class BucketBackupTest {
 
     /** Returns what {@code backup --follow} has printed before its first cut. */
     private static String followUntilCutAndKill(String archive, Path cluster) throws IOException, InterruptedException {
+        Process follower = startFollower(archive, cluster);
+        try {
+            return readUntil(follower, "following:");
+        } finally {
+            follower.destroyForcibly().waitFor();
+        }
+    }
+
+    private static Process startFollower(String archive, Path cluster) throws IOException {
         var builder = new ProcessBuilder(Installation.findInstallation()
                 .createToolCommand(List.of("backup --follow --directory %s%s"
                         .formatted(cluster, archive)
                         .split(" "))));
         SeaweedServer.setEnvironment(builder.environment());
         Process follower = builder.redirectErrorStream(true).start();
-        CompletableFuture.delayedExecutor(2, TimeUnit.MINUTES).execute(follower::destroyForcibly);
-        try {
-            String output = follower.inputReader()
-                    .lines()
-                    .takeWhile(line -> !line.startsWith("following:"))
-                    .collect(Collectors.joining("\n"));
-            assertThat(follower.isAlive()).as(output).isTrue();
-            return output;
-        } finally {
-            follower.destroyForcibly().waitFor();
+        CompletableFuture.delayedExecutor(4, TimeUnit.MINUTES).execute(follower::destroyForcibly);
+        return follower;
+    }
+
+    /** Returns the lines before the next that starts with {@code prefix}, which must come. */
+    private static String readUntil(Process follower, String prefix) throws IOException {
+        var output = new StringBuilder();
+        while (true) {
+            String line = follower.inputReader().readLine();
+            assertThat(line)
+                    .as("a line with prefix=%s after: %s", prefix, output)
+                    .isNotNull();
+            if (line.startsWith(prefix)) {
+                return output.toString();
+            }
+            output.append(line).append('\n');
         }
     }
 }

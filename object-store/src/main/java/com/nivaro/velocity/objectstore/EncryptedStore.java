@@ -72,9 +72,20 @@ public final class EncryptedStore implements ObjectStore {
 
     @Override
     public SortedMap<String, Long> listObjects(String directory) throws IOException {
-        SortedMap<String, Long> sizeByName = new TreeMap<>(store.listObjects(directory));
+        return listObjectsAfter(directory, "", Integer.MAX_VALUE);
+    }
+
+    @Override
+    public SortedMap<String, Long> listObjectsAfter(String directory, String afterName, int maxCount)
+            throws IOException {
+        SortedMap<String, Long> sizeByName = new TreeMap<>(store.listObjectsAfter(directory, afterName, maxCount));
         sizeByName.replaceAll((_, size) -> Math.max(0, key.computePlaintextBytes(size)));
         return sizeByName;
+    }
+
+    @Override
+    public @Nullable Identity findIdentity(String name) throws IOException {
+        return store.findIdentity(name);
     }
 
     @Override

@@ -16,9 +16,12 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
+import software.amazon.awssdk.services.s3.model.ReplicationStatus;
+import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** An {@link ObjectStore} in an S3-compatible bucket. {@code docs/internals/backup.md} lists what it needs from the server. */
 public final class S3Store implements ObjectStore {
@@ -28,6 +31,8 @@ public final class S3Store implements ObjectStore {
 
     /** Another conditional write of the same key was in progress. */
     static final int CONFLICT = 409;
+
+    private static final int MAX_PAGE_KEYS = 1000;
 
     private static final Pattern LOCATION = Pattern.compile("s3://([\\w.-]{3,255})(?:/((?:[^/?#]+/)*[^/?#]*))?");
 
@@ -69,17 +74,30 @@ public final class S3Store implements ObjectStore {
 
     @Override
     public SortedMap<String, Long> listObjects(String directory) throws IOException {
+        return listObjectsAfter(directory, "", Integer.MAX_VALUE);
+    }
+
+    @Override
+    public SortedMap<String, Long> listObjectsAfter(String directory, String afterName, int maxCount)
+            throws IOException {
         String prefix = bucket.prefix() + (directory.isEmpty() ? "" : directory + "/");
         SortedMap<String, Long> sizeByName = new TreeMap<>();
         ListObjectsV2Request.Builder request = ListObjectsV2Request.builder()
                 .bucket(bucket.name())
                 .prefix(prefix)
+                .startAfter(afterName.isEmpty() ? null : prefix + afterName)
+                .maxKeys(maxCount < MAX_PAGE_KEYS ? maxCount : null)
                 .delimiter("/");
         while (true) {
             ListObjectsV2Response page =
                     bucket.sendRequest("list", directory, client -> client.listObjectsV2(request.build()));
-            page.contents().forEach(object -> sizeByName.put(object.key().substring(prefix.length()), object.size()));
-            if (Boolean.FALSE.equals(page.isTruncated())) {
+            for (S3Object object : page.contents()) {
+                String name = object.key().substring(prefix.length());
+                if (name.compareTo(afterName) > 0 && sizeByName.size() < maxCount) {
+                    sizeByName.put(name, object.size());
+                }
+            }
+            if (Boolean.FALSE.equals(page.isTruncated()) || sizeByName.size() == maxCount) {
                 return sizeByName;
             }
             // The SDK's paginator would take such a page for the last one, and a prune would then delete needed files.
@@ -91,6 +109,30 @@ public final class S3Store implements ObjectStore {
                         null);
             }
             request.continuationToken(token);
+        }
+    }
+
+    /** Replication keeps the time and the version, but not the location and the replication status. Endpoints have aliases. */
+    @Override
+    public @Nullable Identity findIdentity(String name) throws IOException {
+        try {
+            GetObjectResponse object = bucket.sendRequest(
+                            "read",
+                            name,
+                            client -> client.getObjectAsBytes(
+                                    request -> request.bucket(bucket.name()).key(bucket.prefix() + name)))
+                    .response();
+            return new Identity(
+                    "%s %s version=%s replica=%s"
+                            .formatted(
+                                    formatLocation(name),
+                                    object.lastModified(),
+                                    // An object has this id once versioning is enabled after its creation.
+                                    Objects.requireNonNullElse(object.versionId(), "null"),
+                                    object.replicationStatus() == ReplicationStatus.REPLICA),
+                    String.valueOf(object.eTag()));
+        } catch (NoSuchFileException _) {
+            return null;
         }
     }
 

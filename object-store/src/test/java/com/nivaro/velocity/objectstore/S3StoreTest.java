@@ -83,12 +83,39 @@ final class S3StoreTest {
                 IntStream.range(1000, 2010).mapToObj(Integer::toString).toList();
         ParallelTasks.runForEach(names, 8, name -> store.writeObject("log/" + name, _ -> {}));
         assertThat(store.listObjects("log").keySet()).containsExactlyElementsOf(names);
+        assertThat(store.listObjectsAfter("log", "1004", 1002).keySet())
+                .containsExactlyElementsOf(names.subList(5, 1007));
+        proxy.setFault((_, upstream) -> {
+            requestCount.incrementAndGet();
+            return upstream.forwardRequest();
+        });
+        assertThat(store.listObjectsAfter("log", "2007", 1000)).containsOnlyKeys("2008", "2009");
+        assertThat(store.listObjectsAfter("log", "", 1)).containsOnlyKeys("1000");
+        assertThat(requestCount).hasValue(2);
 
         proxy.setFault(
                 (_, upstream) -> upstream.forwardRequest().replace("NextContinuationToken", "LostContinuationToken"));
         assertThatThrownBy(() -> store.listObjects("log")).hasMessageContaining("the answer is incomplete");
         proxy.setFault((_, upstream) -> upstream.forwardRequest().substring(0, 5000));
         assertThatThrownBy(() -> store.listObjects("log")).isInstanceOf(ObjectStoreException.class);
+    }
+
+    @Test
+    void givesACopyAndAReplicaAnotherIdentity() throws IOException {
+        assertThat(store.findIdentity("a")).isNull();
+        store.writeObject("a", output -> output.write(1));
+        store.writeObject("b", output -> output.write(1));
+        ObjectStore.Identity original = store.findIdentity("a");
+        assertThat(store.findIdentity("a")).isEqualTo(original);
+        assertThat(store.findIdentity("b").fileId()).isNotEqualTo(original.fileId());
+
+        for (String headers : List.of(
+                "Last-Modified: Mon, 01 Jan 2001 00:00:00 GMT",
+                "$0\r\nx-amz-replication-status: REPLICA",
+                "$0\r\nx-amz-version-id: 2")) {
+            proxy.setFault((_, upstream) -> upstream.forwardRequest().replaceFirst("Last-Modified: [^\r]*", headers));
+            assertThat(store.findIdentity("a").fileId()).as(headers).isNotEqualTo(original.fileId());
+        }
     }
 
     @Test

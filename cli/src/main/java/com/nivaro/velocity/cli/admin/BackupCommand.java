@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -131,8 +132,11 @@ public final class BackupCommand implements Callable<Integer> {
         }
         var options = new BackupRun.Options(
                 cluster.createClientTls(), (long) mebibytesPerSecond << 20, maxAge, System.err::println);
+        Supplier<VelocityClient> connector = () -> cluster.connectClient(Duration.ofSeconds(10));
         try (ObjectStore objects = store.openStore(target);
-                VelocityClient client = cluster.connectClient(Duration.ofSeconds(10))) {
+                VelocityClient client = follows
+                        ? ArchiveFollower.waitForCluster(connector, options.progressListener())
+                        : connector.get()) {
             if (follows) {
                 new ArchiveFollower(
                                 client,

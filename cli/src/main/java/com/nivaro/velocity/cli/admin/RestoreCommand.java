@@ -3,8 +3,10 @@ package com.nivaro.velocity.cli.admin;
 import com.nivaro.velocity.cli.common.ClusterShapeOptions;
 import com.nivaro.velocity.cli.common.StoreOptions;
 import com.nivaro.velocity.server.backup.BackupSummary;
+import com.nivaro.velocity.server.config.ClusterSecret;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.restore.NodeRestore;
+import com.nivaro.velocity.server.restore.RestoreRequirements;
 import com.nivaro.velocity.server.restore.RestoreSelection;
 import com.nivaro.velocity.server.restore.RestoreSelection.Fencing;
 import com.nivaro.velocity.server.restore.StoredBackups;
@@ -99,14 +101,16 @@ public final class RestoreCommand implements Callable<Integer> {
             throw new IllegalArgumentException("give only one of --no-fence and --fence-running");
         }
         Fencing fencing = fencesRunning ? Fencing.ALWAYS : Fencing.IF_STOPPED;
+        NodeConfig config = configFile == null ? null : NodeConfig.load(configFile);
         NodeRestore restore = new StoredBackups(store.openStore(source))
-                .openSelection(new RestoreSelection(id, until, skipsFence ? Fencing.NONE : fencing));
-        if (!allowsNewDecisionIds) {
-            restore.requireStableDecisionIds();
-        }
-        UUID clusterId = directory == null
-                ? restoreNode(restore, Objects.requireNonNull(configFile))
-                : restoreLocalCluster(restore, directory);
+                .openSelection(new RestoreSelection(
+                        id,
+                        until,
+                        skipsFence ? Fencing.NONE : fencing,
+                        requirements -> checkConfiguration(requirements, config)));
+        UUID clusterId = config == null
+                ? restoreLocalCluster(restore, Objects.requireNonNull(directory))
+                : restoreNode(restore, config);
         BackupSummary backup = restore.getSummary();
         BackupCommand.printResult(
                 BackupCommand.describeBackup("restored", backup)
@@ -122,11 +126,33 @@ public final class RestoreCommand implements Callable<Integer> {
         if (restore.hasFence()) {
             System.err.println(
                     "The archive is fenced. Continue it with `velocity backup --follow` on the restored cluster."
-                            + (restore.resumesDecisions()
-                                    ? " Archived decisions then resume without `restore accept`."
-                                    : ""));
+                            + describeResumption(restore));
         }
         return ExitCode.OK;
+    }
+
+    private static String describeResumption(NodeRestore restore) {
+        if (restore.resumesDecisions()) {
+            return " Archived decisions then resume without `restore accept`.";
+        }
+        return restore.hasProtectedDecisions()
+                ? " Archived decisions need `restore accept` too, because the archive does not prove that this cut has them all."
+                : "";
+    }
+
+    /** {@code config} is null for a local cluster. */
+    private void checkConfiguration(RestoreRequirements requirements, @Nullable NodeConfig config) throws IOException {
+        if (!allowsNewDecisionIds) {
+            requirements.requireStableDecisionIds();
+        }
+        if (config != null) {
+            requirements.requireNode(config);
+            return;
+        }
+        Path clusterDirectory = Objects.requireNonNull(directory);
+        RestoreRequirements.requireWritable(clusterDirectory);
+        RestoredCluster.requireRestorable(clusterDirectory, shape.getSettings(), requirements.getPartitionCount());
+        requirements.requireSecret(secretFile == null ? null : ClusterSecret.readFile(secretFile));
     }
 
     private UUID restoreLocalCluster(NodeRestore restore, Path clusterDirectory) throws IOException {
@@ -136,12 +162,11 @@ public final class RestoreCommand implements Callable<Integer> {
                         shape.getSettings(),
                         new RestoredCluster(
                                 clusterId, restore.getSummary().partitionCount(), restore.getSchemaText(), secretFile),
-                        nodeConfigFile -> restoreNode(restore, nodeConfigFile));
+                        nodeConfigFile -> restoreNode(restore, NodeConfig.load(nodeConfigFile)));
         return clusterId;
     }
 
-    private static UUID restoreNode(NodeRestore restore, Path nodeConfigFile) {
-        NodeConfig config = NodeConfig.load(nodeConfigFile);
+    private static UUID restoreNode(NodeRestore restore, NodeConfig config) {
         try {
             restore.restoreNode(config, System.err::println);
         } catch (IOException exception) {

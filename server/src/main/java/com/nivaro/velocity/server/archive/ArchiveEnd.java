@@ -3,7 +3,9 @@ package com.nivaro.velocity.server.archive;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.frame.ArchiveReport;
 import com.nivaro.velocity.storage.archive.ArchiveClaims;
+import com.nivaro.velocity.storage.archive.ArchiveHeader;
 import com.nivaro.velocity.storage.archive.ArchiveLog;
+import com.nivaro.velocity.storage.archive.TargetProof;
 import com.nivaro.velocity.storage.backup.ObjectStore;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -20,12 +22,15 @@ public final class ArchiveEnd {
         var reader = new ClusterReader(client, 0);
         ArchiveClaims.Cluster cluster = reader.readStart().cluster();
         if (store != null) {
-            new ArchiveLog(store).claimLog(newest -> {
+            var proof = new TargetProof(store);
+            boolean isCopy = proof.isCopy();
+            ArchiveHeader end = new ArchiveLog(store).claimLog(newest -> {
                 if (newest == null) {
                     throw new IOException(store.formatLocation("") + " holds no archive");
                 }
-                return ArchiveClaims.createEnd(newest, cluster);
+                return ArchiveClaims.createEnd(newest, isCopy, cluster);
             });
+            proof.replaceAllNonces(end.sequence());
         }
         if (cluster.archiveId() != 0) {
             reader.sendReports(_ -> ArchiveReport.createEnd(cluster.archiveId()));

@@ -2,10 +2,8 @@ package com.nivaro.velocity.server.archive;
 
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.processor.BackupEntries;
-import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MonotonicClock;
-import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.frame.ArchiveReport;
 import com.nivaro.velocity.protocol.frame.LogPage;
@@ -18,13 +16,19 @@ import com.nivaro.velocity.storage.archive.ArchiveHeader.Base;
 import com.nivaro.velocity.storage.archive.ArchiveHeader.Entries;
 import com.nivaro.velocity.storage.archive.ArchiveLog;
 import com.nivaro.velocity.storage.archive.LogSection;
+import com.nivaro.velocity.storage.archive.TargetProof;
 import com.nivaro.velocity.storage.backup.BackupTarget;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +59,7 @@ public final class ArchiveFollower {
      * @param retention how far back cuts stay restorable
      * @param maxLag the cluster reports a problem if the newest cut is older
      * @param maxLogBytes the log after which the next base starts
-     * @param maxBufferedBytes bounds the memory and the size of an object, apart from two pages per partition
+     * @param maxBufferedBytes bounds the size of an object, apart from two pages per partition. The next is read while one is written
      */
     public record Options(
             BackupRun.Options backup, Duration retention, Duration maxLag, long maxLogBytes, long maxBufferedBytes) {
@@ -81,33 +85,56 @@ public final class ArchiveFollower {
         }
     }
 
-    private final VelocityClient client;
+    /** An object that is being written, and then reported. {@code isCurrent} tells whether it has the newest cut that was read. */
+    private record PendingWrite(ArchiveHeader header, long byteCount, boolean isCurrent, Future<?> completion) {}
+
     private final BackupTarget target;
     private final ArchiveLog log;
     private final Options options;
     private final ClusterReader reader;
     private final BaseBackups bases;
+    private final CutSchemas schemas;
+    private final ArchiveWriter writer;
+    private final ExecutorService writerThread = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("archive-writer").factory());
 
     /** Oldest first. Each object adds at most one and reduces the backlog, which the nodes' logs bound. */
     private final ArrayDeque<PendingCut> pendingCuts = new ArrayDeque<>();
 
-    private List<SchemaSource> schemas = List.of();
-    private long schemaRevision;
+    private @Nullable PendingWrite pendingWrite;
     private @Nullable Cycle previousCycle;
     private boolean hasGap;
     private boolean needsClaimReports = true;
+    private boolean isExpectedByAll;
     private long lastReportNanos = MonotonicClock.nanoTime();
     private long nextMessageNanos = MonotonicClock.nanoTime();
     private boolean wasStoreFailing;
-    private boolean isFailing = true;
+    private volatile boolean isFailing = true;
 
     public ArchiveFollower(VelocityClient client, BackupTarget target, Options options) {
-        this.client = client;
         this.target = target;
         this.options = options;
         log = new ArchiveLog(target.getStore());
         reader = new ClusterReader(client, options.maxBufferedBytes);
         bases = new BaseBackups(client, target, options);
+        schemas = new CutSchemas(client, target);
+        writer = new ArchiveWriter(log, this::waitAfterFailure, options::reportProgress);
+    }
+
+    /** Repeats {@code connector} until a node serves, because a service can start before its cluster. */
+    public static VelocityClient waitForCluster(Supplier<VelocityClient> connector, Consumer<String> progressListener)
+            throws InterruptedException {
+        while (true) {
+            try {
+                return connector.get();
+            } catch (VelocityException failure) {
+                if (!failure.isRetryable()) {
+                    throw failure;
+                }
+                progressListener.accept("retrying: " + failure.getMessage());
+                Thread.sleep(RETRY_DELAY);
+            }
+        }
     }
 
     /**
@@ -126,13 +153,17 @@ public final class ArchiveFollower {
                     throw new InterruptedException();
                 }
             }
+        } finally {
+            writerThread.shutdownNow();
+            writerThread.close();
         }
     }
 
     private ArchiveHeader claimArchive() throws IOException, InterruptedException {
         ClusterReader.Start start = readStart();
-        if (log.listObjects().isEmpty()) {
-            ArchiveClaims.createFollowerClaim(null, start.cluster(), start.positions());
+        ArchiveHeader seen = log.findNewest();
+        if (seen == null) {
+            ArchiveClaims.createFollowerClaim(null, false, start.cluster(), start.positions());
             // The lock also creates the directory, and tests the conditional writes of a bucket.
             try (var _ = target.lockTarget()) {
                 if (!target.listIds().isEmpty()) {
@@ -140,18 +171,15 @@ public final class ArchiveFollower {
                 }
             }
         }
-        ArchiveHeader claim =
-                log.claimLog(newest -> ArchiveClaims.createFollowerClaim(newest, start.cluster(), start.positions()));
+        boolean isCopy = new TargetProof(target.getStore()).isCopy();
+        ArchiveHeader claim = log.claimLog(
+                seen, newest -> ArchiveClaims.createFollowerClaim(newest, isCopy, start.cluster(), start.positions()));
+        writer.continueAfter(claim);
+        isExpectedByAll = start.cluster().isExpectedByAll();
         Entries entries = (Entries) claim.body();
         Base base = entries.base();
         reader.restartAt(entries.ends());
-        bases.restartAt(
-                base,
-                base == null
-                        ? 0
-                        : log.listObjects().tailMap(base.firstSequence()).values().stream()
-                                .mapToLong(Long::longValue)
-                                .sum());
+        bases.restartAt(base, base == null ? 0 : log.estimateBytes(base.firstSequence(), claim.sequence()));
         bases.startChecks();
         return claim;
     }
@@ -166,19 +194,27 @@ public final class ArchiveFollower {
         }
     }
 
-    /** Returns the header of the newest object. */
+    /** Returns the header of the newest object, which may still be being written. */
     private ArchiveHeader runCycle(ArchiveHeader newest) throws InterruptedException {
+        if (!isWriting()) {
+            finishWrite();
+        }
         Cycle previous = previousCycle;
         Cycle cycle;
         try {
             prepareCycle(newest);
             cycle = new Cycle(bases.findBase(), System.currentTimeMillis(), reader.readBarrier(), reader.readBarrier());
-            refreshSchemas(cycle.first);
+            schemas.refreshSchemas(cycle.first.stream()
+                    .mapToLong(LogPage.Replica::schemaRevision)
+                    .max()
+                    .orElseThrow());
         } catch (PartitionReader.GapException gap) {
+            finishWrite();
             options.reportProgress(gap.getMessage() + "; no later cut can be restored until a new base is complete");
             hasGap = true;
             previousCycle = null;
             pendingCuts.clear();
+            schemas.invalidateSchemas();
             bases.restartAt(null, 0);
             return newest;
         } catch (VelocityException failure) {
@@ -193,7 +229,8 @@ public final class ArchiveFollower {
         }
         previousCycle = cycle;
         boolean isAwaited = cycle.first.stream().anyMatch(LogPage.Replica::hasWaitingDecisions);
-        if (!reader.isFull() && !isReportDue() && !(isAwaited && cycle.base != null)) {
+        boolean isDue = isReportDue() || (isAwaited && cycle.base != null);
+        if (!reader.isFull() && (!isDue || isWriting())) {
             return newest;
         }
         if (previous != null && previous.base != null) {
@@ -210,29 +247,17 @@ public final class ArchiveFollower {
         }
         if (needsClaimReports) {
             List<LogPosition> ends = reader.listEnds();
-            reader.sendReports(
-                    partition -> createReport(ArchiveReport.Action.CLAIM, newest, ends.get(partition), 0, 0));
-            needsClaimReports = false;
-        }
-    }
-
-    /** A cut needs schemas that include every revision which a partition has applied in it. */
-    private void refreshSchemas(List<LogPage.Replica> replicas) {
-        long requiredRevision = replicas.stream()
-                .mapToLong(LogPage.Replica::schemaRevision)
-                .max()
-                .orElseThrow();
-        if (schemaRevision < requiredRevision) {
             try {
-                schemas = client.getMetadataAsync().join().schemas();
-            } catch (CompletionException failure) {
-                throw failure.getCause() instanceof VelocityException refusal ? refusal : failure;
+                reader.sendReports(
+                        partition -> createReport(ArchiveReport.Action.CLAIM, newest, ends.get(partition), 0, 0));
+                isExpectedByAll = true;
+            } catch (VelocityException failure) {
+                // Nodes that have exhausted their reserve log nothing, but still serve their logs.
+                if (failure.getCode() != ErrorCode.OVERLOADED || !isExpectedByAll) {
+                    throw failure;
+                }
             }
-            schemaRevision = Schema.parseHistory(schemas).getRevision();
-        }
-        if (schemaRevision < requiredRevision) {
-            throw new VelocityException(
-                    ErrorCode.POSITION_NOT_REACHED, "the metadata lacks schema revision=" + requiredRevision);
+            needsClaimReports = false;
         }
     }
 
@@ -251,11 +276,12 @@ public final class ArchiveFollower {
                         .orElseThrow(),
                 cycle.commandTimeMillis,
                 bounds,
-                schemaRevision > base.schemaRevision() ? schemas : List.of());
+                schemas.listForCut(base));
     }
 
     /** The object has the newest pending cut whose entries have been read, or else only {@code currentBase}. */
     private ArchiveHeader writeObject(ArchiveHeader newest, @Nullable Base currentBase) throws InterruptedException {
+        finishWrite();
         if (bases.takeLoss()) {
             previousCycle = null;
             pendingCuts.clear();
@@ -275,9 +301,24 @@ public final class ArchiveFollower {
         List<LogSection> sections = reader.takeSections();
         boolean reportsToAll = isReportDue();
         lastReportNanos = reportsToAll ? MonotonicClock.nanoTime() : lastReportNanos;
-        appendObject(header, sections);
+        List<LogPage.Replica> replicas = reached == null ? null : reached.replicas;
+        pendingWrite = new PendingWrite(
+                header,
+                sections.stream().mapToLong(section -> section.entries().length).sum(),
+                cut != null && pendingCuts.isEmpty(),
+                writerThread.submit(() -> {
+                    writer.appendObject(header, sections);
+                    reportObject(header, replicas, reportsToAll);
+                    return header;
+                }));
+        return header;
+    }
+
+    /** {@code replicas} are those of the object's cut, if it has one. */
+    private void reportObject(ArchiveHeader header, @Nullable List<LogPage.Replica> replicas, boolean reportsToAll) {
+        List<LogPosition> ends = ((Entries) header.body()).ends();
         for (int partition = 0; partition < ends.size(); partition++) {
-            LogPage.Replica replica = reached == null ? null : reached.replicas.get(partition);
+            LogPage.Replica replica = replicas == null ? null : replicas.get(partition);
             if (reportsToAll || (replica != null && replica.hasWaitingDecisions())) {
                 // The next report repairs the loss of this one.
                 reader.sendReportAsync(
@@ -287,36 +328,32 @@ public final class ArchiveFollower {
                                 header,
                                 ends.get(partition),
                                 replica == null ? 0 : replica.appliedOffset(),
-                                cut == null ? 0 : cut.timeMillis()));
+                                replica == null ? 0 : header.latestCut().timeMillis()));
             }
         }
-        if (cut != null && pendingCuts.isEmpty() && isFailing) {
+    }
+
+    private boolean isWriting() {
+        return pendingWrite != null && !pendingWrite.completion.isDone();
+    }
+
+    /** Waits for the pending write, if there is one, and throws its failure. */
+    private void finishWrite() throws InterruptedException {
+        PendingWrite write = pendingWrite;
+        if (write == null) {
+            return;
+        }
+        pendingWrite = null;
+        try {
+            write.completion.get();
+        } catch (ExecutionException failure) {
+            throw failure.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(failure);
+        }
+        if (write.isCurrent && isFailing) {
             isFailing = false;
             options.reportProgress("following: %s is restorable up to now".formatted(target));
         }
-        bases.recordObject(
-                header,
-                sections.stream().mapToLong(section -> section.entries().length).sum(),
-                schemaRevision);
-        return header;
-    }
-
-    private void appendObject(ArchiveHeader header, List<LogSection> sections) throws InterruptedException {
-        while (true) {
-            try {
-                if (log.tryAppend(header, sections)) {
-                    return;
-                }
-                throw new IllegalStateException(
-                        switch (log.readHeader(header.sequence()).body()) {
-                            case ArchiveHeader.Fence _ -> "a restore has fenced the archive " + target;
-                            case ArchiveHeader.End _ -> "`velocity backup unfollow` has ended the archive " + target;
-                            case Entries _ -> "another `velocity backup --follow` has taken over the archive " + target;
-                        });
-            } catch (IOException failure) {
-                waitAfterFailure(failure);
-            }
-        }
+        bases.recordObject(write.header, write.byteCount, schemas.getRevision());
     }
 
     private ArchiveReport createReport(
@@ -335,16 +372,21 @@ public final class ArchiveFollower {
         return MonotonicClock.nanoTime() - lastReportNanos >= OBJECT_INTERVAL.toNanos();
     }
 
+    /** The writer's thread calls it too. */
     private void waitAfterFailure(Exception failure) throws InterruptedException {
         if (failure instanceof VelocityException refusal && FINAL_ERRORS.contains(refusal.getCode())) {
             throw refusal;
         }
+        reportFailure(failure);
+        Thread.sleep(RETRY_DELAY);
+    }
+
+    private synchronized void reportFailure(Exception failure) {
         if (MonotonicClock.nanoTime() >= nextMessageNanos || wasStoreFailing != failure instanceof IOException) {
             wasStoreFailing = failure instanceof IOException;
             nextMessageNanos = MonotonicClock.nanoTime() + MESSAGE_INTERVAL.toNanos();
             isFailing = true;
             options.reportProgress("retrying: " + failure.getMessage());
         }
-        Thread.sleep(RETRY_DELAY);
     }
 }

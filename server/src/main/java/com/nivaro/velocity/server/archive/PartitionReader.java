@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.archive;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.VelocityException;
@@ -23,6 +24,11 @@ final class PartitionReader {
 
     private static final int MAX_TIMEOUT_EXPONENT = 4;
 
+    /** How long the only replica that may have the next entry can fail before that counts as lost. It outlasts a pause or a restart. */
+    private static final Duration LAST_REPLICA_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final long NO_INDEX = -1;
+
     /** No replica can continue the entries that have been read. */
     static final class GapException extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -40,6 +46,11 @@ final class PartitionReader {
     private LogPosition end = LogPosition.START;
     private int zoneIndex;
     private int failureCount;
+
+    /** Two replicas have lacked the entry after this index since {@link #missingSinceNanos}. */
+    private long missingAfterIndex = NO_INDEX;
+
+    private long missingSinceNanos;
 
     PartitionReader(VelocityClient client, int partition, long maxBufferedBytes) {
         this.client = client;
@@ -92,6 +103,7 @@ final class PartitionReader {
                 LogPage page = isStart ? requestPage(node, LogRequest.START) : readPages(node);
                 if (page != null) {
                     failureCount = 0;
+                    missingAfterIndex = NO_INDEX;
                     return page;
                 }
                 missingCount++;
@@ -100,7 +112,8 @@ final class PartitionReader {
             }
             zoneIndex = (zoneIndex + 1) % ClusterLayout.ZONE_COUNT;
         }
-        if (missingCount >= ClusterLayout.ZONE_COUNT - 1) {
+        if (missingCount == ClusterLayout.ZONE_COUNT
+                || (missingCount == ClusterLayout.ZONE_COUNT - 1 && hasLastReplicaTimedOut())) {
             throw new GapException("the replicas of partition=%s no longer have the entries after index=%s"
                     .formatted(partition, end.index()));
         }
@@ -108,6 +121,16 @@ final class PartitionReader {
         throw new VelocityException(
                 failure.getCode(),
                 "cannot read the log of partition=%s: %s".formatted(partition, failure.getMessage()));
+    }
+
+    /** Also requires an attempt with the longest timeout, because this process may have been the one that was paused. */
+    private boolean hasLastReplicaTimedOut() {
+        if (missingAfterIndex != end.index()) {
+            missingAfterIndex = end.index();
+            missingSinceNanos = MonotonicClock.nanoTime();
+        }
+        return failureCount >= MAX_TIMEOUT_EXPONENT
+                && MonotonicClock.nanoTime() - missingSinceNanos >= LAST_REPLICA_TIMEOUT.toNanos();
     }
 
     /** Returns the first page, or null if the replica lacks an entry. */

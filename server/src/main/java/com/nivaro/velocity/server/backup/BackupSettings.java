@@ -8,7 +8,6 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.server.config.ConfigException;
-import com.nivaro.velocity.server.config.NodeConfig;
 import java.time.Instant;
 import java.util.List;
 
@@ -51,10 +50,9 @@ public record BackupSettings(
         return settings;
     }
 
-    /** Throws {@link ConfigException} if a node with {@code config} would misread the backup's data. */
-    public void requireMatch(NodeConfig config, Schema schema) {
-        if (schema.getDescriptor().hasSensitiveField()
-                && config.security().getSecretFingerprint() != secretFingerprint) {
+    /** Throws {@link ConfigException} if a node whose secret has {@code nodeFingerprint} would misread the backup's data. */
+    public void requireMatch(long nodeFingerprint, Schema schema) {
+        if (schema.getDescriptor().hasSensitiveField() && nodeFingerprint != secretFingerprint) {
             throw new ConfigException(
                     "the backup has sensitive fields, and so needs the secret of its cluster: set secret_file,"
                             + " or give --secret-file with --directory");

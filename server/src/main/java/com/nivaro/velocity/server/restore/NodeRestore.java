@@ -4,7 +4,6 @@ import com.nivaro.velocity.processor.definition.DecisionInput;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataState;
-import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.ServiceHistory;
 import com.nivaro.velocity.raft.FoundingReplicas;
 import com.nivaro.velocity.raft.RestoredReplicas;
@@ -55,7 +54,7 @@ import org.jspecify.annotations.Nullable;
 /** Fills the data directory of one node of a new cluster from a backup. Every replica gets the same state. */
 public final class NodeRestore {
     /** Exists in the data directory for as long as its content is incomplete. */
-    private static final String MARKER_NAME = "restore-incomplete";
+    static final String MARKER_NAME = "restore-incomplete";
 
     private static final String LOG_DOWNLOAD_NAME = "restore-log";
 
@@ -65,13 +64,15 @@ public final class NodeRestore {
     private static final long CLUSTER_ID_SUFFIX_MASK = (1L << 48) - 1;
 
     private final BackupTarget source;
-    private final RestorePoint point;
+    private final RestoreRequirements requirements;
     private final LaterErasures erasures;
     private final BackupCatalog catalog;
     private final BackupSettings settings;
     private final Schema schema;
 
     private final AtomicLong lostSinceMillis = new AtomicLong(Long.MAX_VALUE);
+
+    private RestorePoint point;
 
     /** No earlier restore can have used this id. */
     private @Nullable UUID createdClusterId;
@@ -81,11 +82,9 @@ public final class NodeRestore {
         this.source = source;
         this.point = point;
         catalog = point.catalog();
-        BackupSettings stored = BackupSettings.decode(catalog.settings());
-        settings = isOfFirstRelease()
-                ? stored.withSchemas(SchemaSource.markFirstReleaseSuccessor(stored.schemas()))
-                : stored;
-        schema = Schema.parseHistory(settings.schemas());
+        requirements = new RestoreRequirements(catalog);
+        settings = requirements.getSettings();
+        schema = requirements.getSchema();
     }
 
     /** Throws {@link ConfigException} if a restore into {@code dataDirectory} has started but not finished. */
@@ -98,13 +97,7 @@ public final class NodeRestore {
 
     /** Throws {@link ConfigException} if a lost decision can get another decision id when it is repeated. */
     public void requireStableDecisionIds() {
-        if (settings.origin().hasNumberedDecisionIds() && SchemaSource.isFirstReleaseSuccessor(settings.schemas())) {
-            throw new ConfigException(
-                    ("backup id=%s is of a cluster that derived decision ids from the spelling of idempotency keys, as release 0.1.0 did."
-                                    + " A lost decision gets another decision_id, and can be paid twice, if it is repeated with other quotes or was made after"
-                                    + " `velocity upgrade finalize` of level 3. Restore a backup from after that command, or give --allow-new-decision-ids")
-                            .formatted(catalog.getId()));
-        }
+        requirements.requireStableDecisionIds();
     }
 
     /** Returns a random id whose last group names the backup, so that one cluster cannot be made of two backups. */
@@ -138,7 +131,11 @@ public final class NodeRestore {
         return point.fence() != null
                 && point.fence().body() instanceof ArchiveHeader.Fence fence
                 && fence.resumesDecisions()
-                && !DecisionInput.listProtected(schema.getStreams()).isEmpty();
+                && hasProtectedDecisions();
+    }
+
+    public boolean hasProtectedDecisions() {
+        return !DecisionInput.listProtected(schema.getStreams()).isEmpty();
     }
 
     public BackupSummary getSummary() {
@@ -158,19 +155,20 @@ public final class NodeRestore {
                         .formatted(version, schema.getVersion(), text);
     }
 
-    /** Refuses a directory with content, except for that of an unfinished restore. */
+    /** Refuses a directory with content, except for that of an unfinished restore. A planned fence follows all checks. */
     public void restoreNode(NodeConfig config, Consumer<String> progressListener) throws IOException {
         requireMatchingConfig(config);
         for (int partition : config.getPartitions()) {
             source.requireFiles(catalog, partition);
         }
+        RestoreRequirements.requireEmptyDirectory(config.dataDirectory());
         Path marker = PrivateFiles.createDirectories(config.dataDirectory()).resolve(MARKER_NAME);
         if (!Directories.checkExistence(marker)) {
-            requireEmptyDirectory(config.dataDirectory());
             Files.createFile(marker);
             Directories.syncPath(config.dataDirectory());
         }
         try (DataDirectory directory = DataDirectory.open(config.dataDirectory(), NodeIdentity.fromConfig(config))) {
+            point = RestoreSelection.writePlannedFence(source, point);
             Directories.deleteRecursively(directory.getStateDirectory());
             Directories.deleteRecursively(directory.getLogDirectory());
             try (var storage = new CheckpointStorage(
@@ -223,11 +221,7 @@ public final class NodeRestore {
     }
 
     private void requireMatchingConfig(NodeConfig config) {
-        if (config.layout().getPartitionCount() != catalog.getPartitionCount()) {
-            throw new ConfigException("the backup has partition_count=%s, but the configuration has %s"
-                    .formatted(catalog.getPartitionCount(), config.layout().getPartitionCount()));
-        }
-        settings.requireMatch(config, schema);
+        requirements.requireMatchingSettings(config);
         UUID clusterId = config.layout().getClusterId();
         if (clusterId.equals(catalog.clusterId())
                 || (clusterId.getLeastSignificantBits() & CLUSTER_ID_SUFFIX_MASK) != getClusterIdSuffix()) {
@@ -236,13 +230,6 @@ public final class NodeRestore {
                                     + " `cluster_id: %s` on every node; otherwise give --id of the backup that the others used."
                                     + " If the target has recorded an erasure since then, restore every node again")
                             .formatted(clusterId, catalog.getId(), createClusterId()));
-        }
-    }
-
-    private static void requireEmptyDirectory(Path directory) throws IOException {
-        if (Directories.listChildren(directory).stream().anyMatch(child -> !child.endsWith("lost+found"))) {
-            throw new ConfigException(
-                    "data_directory %s is not empty; a restore never overwrites data".formatted(directory));
         }
     }
 
@@ -274,10 +261,6 @@ public final class NodeRestore {
         return restored;
     }
 
-    private boolean isOfFirstRelease() {
-        return catalog.sequence() == 0;
-    }
-
     /** A configured id may have been used before, so the cluster then gets a random one when its nodes start. */
     private MetadataSnapshot writeMetadata(NodeConfig config, DataDirectory directory) throws IOException {
         ClusterLayout configured = config.layout();
@@ -292,7 +275,7 @@ public final class NodeRestore {
                                 layout.getPartitionCount(),
                                 settings.createOrigin(
                                         config.security().getSecretFingerprint(),
-                                        isOfFirstRelease(),
+                                        requirements.isOfFirstRelease(),
                                         getLostSince().toEpochMilli())))
                         .withInitialMembersChecksum(incarnation.hashCode()));
         if (isIdNew) {

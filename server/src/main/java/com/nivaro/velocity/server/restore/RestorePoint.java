@@ -17,20 +17,26 @@ import org.jspecify.annotations.Nullable;
  *
  * @param catalog of a cut, the files of its base with the cut's own time, schemas and sequence number
  * @param log null for a backup
- * @param fence null unless the restore has fenced an archive
+ * @param fence null unless the restore fences an archive
+ * @param isFencePlanned whether {@code fence} is yet to be written
  */
 record RestorePoint(
         BackupCatalog catalog,
         @Nullable LogRange log,
-        @Nullable ArchiveHeader fence) {
+        @Nullable ArchiveHeader fence,
+        boolean isFencePlanned) {
+    RestorePoint(BackupCatalog catalog, @Nullable LogRange log) {
+        this(catalog, log, null, false);
+    }
+
     /** The objects that continue the base, and where the cut ends in each partition. */
     record LogRange(long firstSequence, long lastSequence, List<BackupEntries.Bounds> boundsByPartition) {}
 
     /** {@code description} names the cut in the message if the archive does not have it. */
     static RestorePoint readCut(BackupTarget target, long sequence, String description) throws IOException {
-        var log = new ArchiveLog(target.getStore());
-        if (!log.listObjects().containsKey(sequence)
-                || !(log.readHeader(sequence).body() instanceof ArchiveHeader.Entries entries)
+        ArchiveHeader header = new ArchiveLog(target.getStore()).findHeader(sequence);
+        if (header == null
+                || !(header.body() instanceof ArchiveHeader.Entries entries)
                 || entries.cut() == null
                 || entries.base() == null
                 || !target.listIds().contains(entries.base().id())) {
@@ -46,11 +52,14 @@ record RestorePoint(
                         Instant.ofEpochMilli(cut.timeMillis()),
                         (cut.schemas().isEmpty() ? settings : settings.withSchemas(cut.schemas())).encode(),
                         base.filesByPartition()),
-                new LogRange(entries.base().firstSequence(), sequence, cut.boundsByPartition()),
-                null);
+                new LogRange(entries.base().firstSequence(), sequence, cut.boundsByPartition()));
     }
 
     RestorePoint withFence(ArchiveHeader header) {
-        return new RestorePoint(catalog, log, header);
+        return new RestorePoint(catalog, log, header, false);
+    }
+
+    RestorePoint withPlannedFence(ArchiveHeader header) {
+        return new RestorePoint(catalog, log, header, true);
     }
 }

@@ -9,6 +9,7 @@ import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.restore.NodeRestore;
 import com.nivaro.velocity.server.restore.RestoreSelection;
 import com.nivaro.velocity.server.restore.StoredBackups;
+import com.nivaro.velocity.storage.file.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A running cluster, and the directory of its archive. */
@@ -64,6 +66,21 @@ final class ArchiveFixture implements AutoCloseable {
 
     NodeRestore openArchive(@Nullable Instant until, RestoreSelection.Fencing fencing) throws IOException {
         return new StoredBackups(target).openSelection(new RestoreSelection(null, until, fencing));
+    }
+
+    /** Replaces every file of {@link #target} by that of {@code source}. */
+    void replaceTarget(Path source) throws IOException {
+        Directories.deleteRecursively(target);
+        copyTarget(source, target);
+    }
+
+    static Path copyTarget(Path source, Path destination) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, destination.resolve(source.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
+            }
+        }
+        return destination;
     }
 
     /** Selects the cut twice, as separate machines do. */

@@ -26,11 +26,12 @@ public final class ArchiveClaims {
     /**
      * Returns the claim with which {@code cluster} continues its log, or starts one at {@code positions}.
      *
+     * @param isCopy that of {@link TargetProof#isCopy}
      * @throws IllegalStateException if it must not use this archive
      */
     public static Claim createFollowerClaim(
-            @Nullable ArchiveHeader newest, Cluster cluster, List<LogPosition> positions) {
-        requireOwnArchive(newest, cluster);
+            @Nullable ArchiveHeader newest, boolean isCopy, Cluster cluster, List<LogPosition> positions) {
+        requireOwnArchive(newest, isCopy, cluster);
         if (newest == null) {
             return new Claim(CutReference.NONE, new Entries(cluster.clusterId, false, positions, null, null));
         }
@@ -39,10 +40,12 @@ public final class ArchiveClaims {
                     cluster.isExpectedByAll
                             ? newest.latestCut()
                             : newest.latestCut().toIncomplete(),
-                    new Entries(cluster.clusterId, entries.resumesDecisions(), entries.ends(), entries.base(), null));
+                    new Entries(cluster.clusterId, entries.resumesDecisions(), entries.ends(), entries.base(), null),
+                    isCopy);
         }
         boolean resumesDecisions = newest.body() instanceof Fence fence && fence.resumesDecisions();
-        return new Claim(newest.latestCut(), new Entries(cluster.clusterId, resumesDecisions, positions, null, null));
+        return new Claim(
+                newest.latestCut(), new Entries(cluster.clusterId, resumesDecisions, positions, null, null), isCopy);
     }
 
     /** Returns null if {@code newest} is a fence for the same id, because all nodes of a restore share one. */
@@ -56,20 +59,26 @@ public final class ArchiveClaims {
     }
 
     /** Returns null if the archive has been ended already. Throws like {@link #createFollowerClaim}. */
-    public static @Nullable Claim createEnd(ArchiveHeader newest, Cluster cluster) {
-        requireOwnArchive(newest, cluster);
+    public static @Nullable Claim createEnd(ArchiveHeader newest, boolean isCopy, Cluster cluster) {
+        requireOwnArchive(newest, isCopy, cluster);
         return newest.body() instanceof End
                 ? null
                 : new Claim(newest.latestCut().toIncomplete(), new End(cluster.clusterId));
     }
 
-    private static void requireOwnArchive(@Nullable ArchiveHeader newest, Cluster cluster) {
+    private static void requireOwnArchive(@Nullable ArchiveHeader newest, boolean isCopy, Cluster cluster) {
         if (cluster.archiveId != 0 && (newest == null || newest.archiveId() != cluster.archiveId)) {
             throw new IllegalStateException(
                     "the cluster has another archive; follow that one, or first end it with `velocity backup unfollow`");
         }
         if (newest == null) {
             return;
+        }
+        // The original would still prove its latest cut, which lacks the decisions that the copy acknowledges.
+        if (isCopy && cluster.archiveId != 0) {
+            throw new IllegalStateException(
+                    "the target is a copy of the cluster's archive; follow the original, or first end it with"
+                            + " `velocity backup unfollow ORIGINAL`, or with `velocity backup unfollow --force` if it is lost");
         }
         UUID ownerId = switch (newest.body()) {
             case Entries entries -> entries.clusterId();

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The first chunk of an object of the log. The newest one alone tells a writer how to continue.
  *
  * @param claimSequence that of the first object of this object's writer
- * @param writerId random for each claim
+ * @param writerId random for each claim. The object of a cut has the token of its {@link TargetProof} instead
  * @param latestCut the newest cut in this or an earlier object
  */
 public record ArchiveHeader(
@@ -76,6 +76,31 @@ public record ArchiveHeader(
         CutReference cut =
                 entries.cut == null ? latestCut : new CutReference(sequence + 1, entries.cut.timeMillis(), true);
         return new ArchiveHeader(sequence + 1, claimSequence, writerId, archiveId, cut, entries);
+    }
+
+    public ArchiveHeader withWriterId(long newWriterId) {
+        return new ArchiveHeader(sequence, claimSequence, newWriterId, archiveId, latestCut, body);
+    }
+
+    /** Returns what this header means if a later cut may have been reported: here before a loss of objects, or in the original of this copy. */
+    ArchiveHeader toUnproven() {
+        Body unproven = switch (body) {
+            case Entries entries -> new Entries(entries.clusterId, false, entries.ends, entries.base, entries.cut);
+            case Fence fence -> new Fence(fence.restoredId, false);
+            case End end -> end;
+        };
+        return new ArchiveHeader(sequence, claimSequence, writerId, archiveId, latestCut.toIncomplete(), unproven);
+    }
+
+    /** Returns the substitute for the damaged objects from the next through {@code lastSequence}. No base has a log past them, and no restore shares them. */
+    ArchiveHeader skipDamagedObjects(long lastSequence) {
+        Body substitute = switch (body) {
+            case Entries entries -> new Entries(entries.clusterId, false, entries.ends, null, null);
+            case Fence _ -> new Fence("", false);
+            case End end -> end;
+        };
+        return new ArchiveHeader(
+                lastSequence, claimSequence, writerId, archiveId, latestCut.toIncomplete(), substitute);
     }
 
     public static ArchiveHeader decode(byte[] encoded) {

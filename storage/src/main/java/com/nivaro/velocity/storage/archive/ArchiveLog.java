@@ -1,5 +1,7 @@
 package com.nivaro.velocity.storage.archive;
 
+import static com.nivaro.velocity.storage.archive.LogListing.formatName;
+
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.storage.backup.ObjectStore;
 import com.nivaro.velocity.storage.backup.ParallelTasks;
@@ -13,12 +15,12 @@ import java.nio.file.NoSuchFileException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.TreeMap;
-import java.util.regex.Pattern;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,14 +29,32 @@ import org.jspecify.annotations.Nullable;
  * are never deleted, so that holds however long the previous writer is paused.
  */
 public record ArchiveLog(ObjectStore store) {
-    private static final String DIRECTORY = "log";
-    private static final Pattern OBJECT_NAME = Pattern.compile("[0-9]{16}");
     private static final int MAX_CHUNK_BYTES = 256 << 20;
     private static final int DELETION_THREAD_COUNT = 4;
+
+    /** A search by time reads this many headers at once, because a bucket's latency dominates it. */
+    private static final int SEARCH_PROBE_COUNT = 32;
+
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    /** The content of a claim, which has no sections. */
-    public record Claim(ArchiveHeader.CutReference latestCut, ArchiveHeader.Body body) {}
+    /**
+     * The content of a claim, which has no sections.
+     *
+     * @param hasNewArchiveId whether the claim separates this copy from its original
+     */
+    public record Claim(ArchiveHeader.CutReference latestCut, ArchiveHeader.Body body, boolean hasNewArchiveId) {
+        public Claim(ArchiveHeader.CutReference latestCut, ArchiveHeader.Body body) {
+            this(latestCut, body, false);
+        }
+
+        /** {@code newest} is null in an empty log. */
+        public ArchiveHeader createHeader(@Nullable ArchiveHeader newest) {
+            long sequence = newest == null ? 1 : newest.sequence() + 1;
+            long archiveId =
+                    newest == null || hasNewArchiveId ? RANDOM.nextLong(1, Long.MAX_VALUE) : newest.archiveId();
+            return new ArchiveHeader(sequence, sequence, RANDOM.nextLong(), archiveId, latestCut, body);
+        }
+    }
 
     /** Decides whether and how a writer follows the newest object. */
     public interface ClaimRule {
@@ -48,46 +68,86 @@ public record ArchiveLog(ObjectStore store) {
 
     /** Returns the size of each object by its sequence number. */
     public NavigableMap<Long, Long> listObjects() throws IOException {
-        NavigableMap<Long, Long> sizeBySequence = new TreeMap<>();
-        try {
-            store.listObjects(DIRECTORY).forEach((name, size) -> {
-                if (OBJECT_NAME.matcher(name).matches()) {
-                    sizeBySequence.put(Long.parseLong(name), size);
-                }
-            });
-        } catch (NoSuchFileException _) {
-            // The target is a directory that does not exist yet.
-        }
-        return sizeBySequence;
+        return listObjects(1, LogListing.END_SEQUENCE);
+    }
+
+    /** Like {@link #listObjects()}, from {@code firstSequence} to before {@code endSequence}. */
+    public NavigableMap<Long, Long> listObjects(long firstSequence, long endSequence) throws IOException {
+        return new LogListing(store).listRange(firstSequence, Math.min(endSequence, LogListing.END_SEQUENCE));
+    }
+
+    /** Extrapolates the size of the objects from {@code firstSequence} through {@code lastSequence} from one request. */
+    public long estimateBytes(long firstSequence, long lastSequence) throws IOException {
+        return (long) (new LogListing(store)
+                        .listPage(firstSequence, LogListing.PAGE_OBJECT_COUNT).values().stream()
+                                .mapToLong(Long::longValue)
+                                .average()
+                                .orElse(0)
+                * (lastSequence + 1 - firstSequence));
     }
 
     /** Throws if the target is an archive, whose follower alone adds and deletes its backups. */
     public void requireEmpty() throws IOException {
-        if (!listObjects().isEmpty()) {
+        if (hasObjectAfter(0)) {
             throw new IOException(this + " is an archive, which only `velocity backup --follow` writes and prunes");
         }
     }
 
-    public @Nullable ArchiveHeader findNewest() throws IOException {
-        NavigableMap<Long, Long> objects = listObjects();
-        return objects.isEmpty() ? null : readHeader(objects.lastKey());
+    public boolean hasObjectAfter(long sequence) throws IOException {
+        return !new LogListing(store).listPage(sequence + 1, 1).isEmpty();
     }
 
-    /** Returns the newest cut at or before {@code timeMillis}, which may have been pruned, or {@code CutReference.NONE}. */
+    /** If the log ends with damaged objects, the result is {@linkplain ArchiveHeader#skipDamagedObjects their substitute}. */
+    public @Nullable ArchiveHeader findNewest() throws IOException {
+        return readNewest(findLastSequence());
+    }
+
+    /** Returns the newest cut at or before {@code timeMillis}, which may have been pruned, or {@code CutReference.NONE}. It skips damaged headers. */
     public ArchiveHeader.CutReference findCutUntil(long timeMillis) throws IOException {
-        List<Long> sequences = List.copyOf(listObjects().keySet());
         ArchiveHeader.CutReference found = ArchiveHeader.CutReference.NONE;
-        for (int low = 0, high = sequences.size(); low < high; ) {
-            int middle = (low + high) >>> 1;
-            ArchiveHeader.CutReference cut = readHeader(sequences.get(middle)).latestCut();
-            if (cut.timeMillis() <= timeMillis) {
-                found = cut;
-                low = middle + 1;
-            } else {
-                high = middle;
+        for (long low = 1, high = findLastSequence(); low <= high; ) {
+            long step = Math.ceilDiv(high + 1 - low, SEARCH_PROBE_COUNT);
+            long lastProbe = high;
+            List<Long> probes = LongStream.iterate(low, probe -> probe <= lastProbe, probe -> probe + step)
+                    .boxed()
+                    .toList();
+            Map<Long, ArchiveHeader> headerByProbe = new ConcurrentHashMap<>();
+            ParallelTasks.runForEach(probes, SEARCH_PROBE_COUNT, probe -> {
+                ArchiveHeader header = findIntactHeaderFrom(probe);
+                if (header != null) {
+                    headerByProbe.put(probe, header);
+                }
+            });
+            for (long probe : probes) {
+                ArchiveHeader header = headerByProbe.get(probe);
+                if (header == null || header.latestCut().timeMillis() > timeMillis) {
+                    high = probe - 1;
+                    break;
+                }
+                found = header.latestCut();
+                low = header.sequence() + 1;
             }
         }
         return found;
+    }
+
+    /** Returns null if the object is absent. */
+    public @Nullable ArchiveHeader findHeader(long sequence) throws IOException {
+        try {
+            return readHeader(sequence);
+        } catch (DamagedStoreException damage) {
+            if (damage.getCause() instanceof NoSuchFileException) {
+                return null;
+            }
+            throw damage;
+        }
+    }
+
+    /** Replaces a nonce that does not prove the latest cut of {@code claim}, and so may prove the one before. Returns its slot. */
+    public int replaceUnusedNonce(ArchiveHeader claim) throws IOException {
+        int slot = findProofSlot(claim) == 0 ? 1 : 0;
+        new TargetProof(store).replaceNonce(slot, claim.sequence());
+        return slot;
     }
 
     public ArchiveHeader readHeader(long sequence) throws IOException {
@@ -113,40 +173,41 @@ public record ArchiveLog(ObjectStore store) {
 
     /** Appends the claim of {@code rule}, after which no earlier writer can append. Returns its header. */
     public ArchiveHeader claimLog(ClaimRule rule) throws IOException {
-        ArchiveHeader newest = findNewest();
+        return claimLog(findNewest(), rule);
+    }
+
+    /** Like {@link #claimLog(ClaimRule)}, for a caller that has {@code seen} from {@link #findNewest}. */
+    public ArchiveHeader claimLog(@Nullable ArchiveHeader seen, ClaimRule rule) throws IOException {
+        ArchiveHeader newest = seen;
         while (true) {
+            // The rule is asked first, so that a writer which it refuses does not delay the follower.
+            if (newest != null && newest.body() instanceof ArchiveHeader.Entries && rule.createClaim(newest) != null) {
+                new TakeoverRequest(store).sendRequest();
+                newest = findNewestSince(newest);
+            }
+            if (newest != null && findProofSlot(newest) == TargetProof.NO_SLOT) {
+                newest = newest.toUnproven();
+            }
             Claim claim = rule.createClaim(newest);
-            if (claim == null && newest != null) {
-                return newest;
+            if (claim == null) {
+                return Objects.requireNonNull(newest);
             }
-            long sequence = newest == null ? 1 : newest.sequence() + 1;
-            long archiveId = newest == null ? RANDOM.nextLong(1, Long.MAX_VALUE) : newest.archiveId();
-            var header = new ArchiveHeader(
-                    sequence,
-                    sequence,
-                    RANDOM.nextLong(),
-                    archiveId,
-                    Objects.requireNonNull(claim).latestCut,
-                    claim.body);
-            if (!tryAppend(header, List.of())) {
-                newest = readHeader(sequence);
-            } else if (listObjects().lastKey() == sequence) {
+            ArchiveHeader header = claim.createHeader(newest);
+            // A later object shows that this process was paused for so long that the number had been used and pruned.
+            if (tryAppend(header, List.of()) && !hasObjectAfter(header.sequence())) {
                 return header;
-            } else {
-                // This process was paused for so long that the number had been used and pruned.
-                newest = findNewest();
             }
+            newest = readNewest(new LogListing(store).findLastSequence(header.sequence()));
         }
     }
 
-    /** Deletes the objects from {@code firstSequence} to before {@code endSequence}, except claims. */
+    /** Deletes the objects from {@code firstSequence} to before {@code endSequence}, except claims, and damaged objects that may be claims. */
     public void deleteObjects(long firstSequence, long endSequence) throws IOException {
-        NavigableSet<Long> sequences = listObjects()
-                .navigableKeySet()
-                .subSet(firstSequence, true, Math.max(firstSequence, endSequence), false);
+        NavigableSet<Long> sequences = listObjects(firstSequence, endSequence).navigableKeySet();
         List<Long> deleted = new ArrayList<>();
         for (Long last = sequences.lower(endSequence); last != null; ) {
-            long claimSequence = readHeader(last).claimSequence();
+            ArchiveHeader header = findIntactHeader(last);
+            long claimSequence = header == null ? last : header.claimSequence();
             for (Long sequence = last;
                     sequence != null && sequence > claimSequence;
                     sequence = sequences.lower(sequence)) {
@@ -167,8 +228,60 @@ public record ArchiveLog(ObjectStore store) {
         return store.formatLocation(formatName(sequence));
     }
 
-    private static String formatName(long sequence) {
-        return String.format(Locale.ROOT, "%s/%016d", DIRECTORY, sequence);
+    /** Returns the slot of the nonce that proves the latest cut of {@code newest}, or {@link TargetProof#NO_SLOT}. */
+    private int findProofSlot(ArchiveHeader newest) throws IOException {
+        long cutSequence = newest.latestCut().sequence();
+        ArchiveHeader cut = cutSequence == newest.sequence() ? newest : findIntactHeader(cutSequence);
+        return cut == null ? TargetProof.NO_SLOT : new TargetProof(store).findSlot(cut.writerId());
+    }
+
+    private long findLastSequence() throws IOException {
+        return new LogListing(store).findLastSequence(new TargetProof(store).readSequenceHint());
+    }
+
+    private @Nullable ArchiveHeader findNewestSince(ArchiveHeader seen) throws IOException {
+        long lastSequence = new LogListing(store).findLastSequence(seen.sequence());
+        return lastSequence == seen.sequence() ? seen : readNewest(lastSequence);
+    }
+
+    /** Reads whole objects, because a cut needs the sections too. It skips no object of an unknown format. */
+    private @Nullable ArchiveHeader readNewest(long lastSequence) throws IOException {
+        for (long sequence = lastSequence; sequence > 0; sequence--) {
+            try {
+                ArchiveHeader header = readContent(sequence).header;
+                return sequence == lastSequence ? header : header.skipDamagedObjects(lastSequence);
+            } catch (DamagedStoreException damage) {
+                if (sequence == 1 || damage.getCause() instanceof MalformedDataException) {
+                    throw damage;
+                }
+            }
+            // The log can have grown, and been pruned, since it was listed.
+            long currentSequence =
+                    sequence == lastSequence ? new LogListing(store).findLastSequence(sequence) : lastSequence;
+            if (currentSequence != lastSequence) {
+                return readNewest(currentSequence);
+            }
+        }
+        return null;
+    }
+
+    private @Nullable ArchiveHeader findIntactHeader(long sequence) throws IOException {
+        try {
+            return readHeader(sequence);
+        } catch (DamagedStoreException _) {
+            return null;
+        }
+    }
+
+    private @Nullable ArchiveHeader findIntactHeaderFrom(long firstSequence) throws IOException {
+        for (Long sequence = firstSequence; sequence != null; ) {
+            ArchiveHeader header = findIntactHeader(sequence);
+            if (header != null) {
+                return header;
+            }
+            sequence = new LogListing(store).listPage(sequence + 1, 1).higherKey(sequence);
+        }
+        return null;
     }
 
     private Content readChunks(long sequence, boolean isHeaderOnly) throws IOException {
@@ -178,7 +291,8 @@ public record ArchiveLog(ObjectStore store) {
             ChunkFile.readChunksWhile(input, MAX_CHUNK_BYTES, location, chunk -> chunks.add(chunk) && !isHeaderOnly);
             ArchiveHeader header = ArchiveHeader.decode(chunks.isEmpty() ? new byte[0] : chunks.removeFirst());
             if (header.sequence() != sequence || header.claimSequence() > sequence) {
-                throw new MalformedDataException("it has sequence=" + header.sequence());
+                throw new DamagedStoreException(
+                        "%s is unusable: it has sequence=%s".formatted(location, header.sequence()));
             }
             return new Content(header, chunks.stream().map(LogSection::decode).toList());
         } catch (NoSuchFileException cause) {

@@ -12,10 +12,8 @@ public final class ArchivePruning {
     /** Keeps the newest cut at or before {@code timeMillis}, and all later ones. */
     public static void pruneArchive(BackupTarget target, long timeMillis) throws IOException {
         var log = new ArchiveLog(target.getStore());
-        long cutSequence = log.findCutUntil(timeMillis).sequence();
-        if (log.listObjects().containsKey(cutSequence)
-                && log.readHeader(cutSequence).body() instanceof ArchiveHeader.Entries entries
-                && entries.base() != null) {
+        ArchiveHeader cut = log.findHeader(log.findCutUntil(timeMillis).sequence());
+        if (cut != null && cut.body() instanceof ArchiveHeader.Entries entries && entries.base() != null) {
             long baseSequence = BackupCatalog.parseSequence(entries.base().id());
             List<String> obsoleteIds = target.listIds().stream()
                     .filter(id -> BackupCatalog.parseSequence(id) < baseSequence)

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.backup;
 
+import com.nivaro.velocity.protocol.codec.Hashes;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.PrivateFiles;
 import java.io.BufferedOutputStream;
@@ -7,6 +8,8 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -14,9 +17,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** An {@link ObjectStore} in a local or mounted directory. Only {@link #tryCreateObject} needs hard links. */
 public record DirectoryStore(Path root) implements ObjectStore {
@@ -42,21 +50,51 @@ public record DirectoryStore(Path root) implements ObjectStore {
     /** Throws {@link NoSuchFileException} if the root is absent, as when its name is mistyped. */
     @Override
     public SortedMap<String, Long> listObjects(String directory) throws IOException {
+        return listObjectsAfter(directory, "", Integer.MAX_VALUE);
+    }
+
+    @Override
+    public SortedMap<String, Long> listObjectsAfter(String directory, String afterName, int maxCount)
+            throws IOException {
         SortedMap<String, Long> sizeByName = new TreeMap<>();
-        if (Files.notExists(root.resolve(directory)) && Files.exists(root)) {
+        Path parent = root.resolve(directory);
+        if (Files.notExists(parent) && Files.exists(root)) {
             return sizeByName;
         }
-        for (Path path : Directories.listChildren(root.resolve(directory))) {
-            try {
-                BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
-                if (!attributes.isDirectory()) {
-                    sizeByName.put(path.getFileName().toString(), attributes.size());
+        for (String lastName = afterName; sizeByName.size() < maxCount; ) {
+            int requestedCount = maxCount - sizeByName.size();
+            NavigableSet<String> names = listNames(parent, lastName, requestedCount);
+            for (String name : names) {
+                try {
+                    BasicFileAttributes attributes =
+                            Files.readAttributes(parent.resolve(name), BasicFileAttributes.class);
+                    if (!attributes.isDirectory()) {
+                        sizeByName.put(name, attributes.size());
+                    }
+                } catch (NoSuchFileException _) {
+                    // It was deleted during the listing.
                 }
-            } catch (NoSuchFileException _) {
-                // It was deleted during the listing.
             }
+            if (names.size() < requestedCount) {
+                break;
+            }
+            lastName = names.last();
         }
         return sizeByName;
+    }
+
+    /** Inode numbers are reused, so the times are needed too. The device and the path differ between the clients of one volume. */
+    @Override
+    public @Nullable Identity findIdentity(String name) throws IOException {
+        try {
+            byte[] contentHash = Hashes.computeSha256(readObject(name));
+            Map<String, Object> attributes = Files.readAttributes(root.resolve(name), "unix:ino,creationTime,ctime");
+            return new Identity(
+                    attributes.get("ino") + " " + attributes.get("creationTime"),
+                    attributes.get("ctime") + " " + HexFormat.of().formatHex(contentHash));
+        } catch (NoSuchFileException _) {
+            return null;
+        }
     }
 
     @Override
@@ -139,6 +177,21 @@ public record DirectoryStore(Path root) implements ObjectStore {
 
     @Override
     public void close() {}
+
+    private static NavigableSet<String> listNames(Path directory, String afterName, int maxCount) throws IOException {
+        NavigableSet<String> names = new TreeSet<>();
+        try (DirectoryStream<Path> children = Files.newDirectoryStream(directory)) {
+            for (Path child : children) {
+                String name = child.getFileName().toString();
+                if (name.compareTo(afterName) > 0 && names.add(name) && names.size() > maxCount) {
+                    names.removeLast();
+                }
+            }
+        } catch (DirectoryIteratorException failure) {
+            throw Objects.requireNonNull(failure.getCause());
+        }
+        return names;
+    }
 
     private static Path createParent(Path path) throws IOException {
         Path directory = Objects.requireNonNull(path.toAbsolutePath().getParent());

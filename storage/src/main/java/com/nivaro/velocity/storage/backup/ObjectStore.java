@@ -27,6 +27,14 @@ public interface ObjectStore extends Closeable {
         boolean canExpire();
     }
 
+    /**
+     * What the store itself knows about an object, and so what copying cannot preserve.
+     *
+     * @param fileId differs between an object and a copy of it, also under the same name
+     * @param versionId also changes with the content, the attributes and the number of links
+     */
+    record Identity(String fileId, String versionId) {}
+
     /** Returns the path or URL of {@code name} for messages. The empty name is that of the store. */
     String formatLocation(String name);
 
@@ -39,6 +47,13 @@ public interface ObjectStore extends Closeable {
 
     /** Returns the size of each object directly in {@code directory}, by the last part of its name. */
     SortedMap<String, Long> listObjects(String directory) throws IOException;
+
+    /** Like {@link #listObjects}, but returns only the first {@code maxCount} of those whose names follow {@code afterName}. */
+    SortedMap<String, Long> listObjectsAfter(String directory, String afterName, int maxCount) throws IOException;
+
+    /** Returns null if the object is absent. It may read the object, which must be small. */
+    @Nullable
+    Identity findIdentity(String name) throws IOException;
 
     /** Creates or replaces an object. If {@code content} throws, nothing changes. */
     void writeObject(String name, Content content) throws IOException;

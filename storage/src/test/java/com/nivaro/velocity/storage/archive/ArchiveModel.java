@@ -7,6 +7,7 @@ import com.nivaro.velocity.storage.archive.ArchiveHeader.Entries;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Every interleaving of one charge's refunds, schema changes, followers, restores, acceptances and ends of an archive. It
- * uses the real {@link ArchiveClaims}. No cluster ever stops, so each can return at any step. A refund is paid twice if two
+ * uses the real {@link ArchiveClaims}. With faults, the target is also copied, or has a missing or damaged tail. No cluster ever stops, so each can return at any step. A refund is paid twice if two
  * different approvals are acknowledged, and the later was made without an operator's acceptance, by a restored cluster or as an archived decision.
  */
 final class ArchiveModel {
@@ -39,7 +40,15 @@ final class ArchiveModel {
         RESUME_ANY_DECISION,
         RESUME_OVER_EARLIER_LOSS,
         USE_SCHEMA_BEFORE_ARCHIVE,
-        RESTORE_FORGETS_ARCHIVE
+        RESTORE_FORGETS_ARCHIVE,
+        COPY_KEEPS_PROOF,
+        FOLLOW_A_COPY,
+        REPORT_KEEPS_OLD_NONCE,
+        END_KEEPS_NONCE;
+
+        boolean needsFaults() {
+            return compareTo(COPY_KEEPS_PROOF) >= 0;
+        }
     }
 
     /** Whether a cluster may decide. {@code PROTECTED} waits for the archive's proof, and {@code BLOCKED} for the operator. */
@@ -63,6 +72,7 @@ final class ArchiveModel {
             Data data,
             int heldVersion,
             boolean hasArchive,
+            long archiveId,
             long fence,
             boolean isAccepted,
             @Nullable Follower follower) {
@@ -76,25 +86,67 @@ final class ArchiveModel {
                             data.acceptedIndex),
                     heldVersion,
                     hasArchive,
+                    archiveId,
                     fence,
                     isAccepted,
                     follower);
         }
 
         Cluster withArchive(int newHeldVersion, boolean newHasArchive, @Nullable Follower newFollower) {
-            return new Cluster(data, newHeldVersion, newHasArchive, fence, isAccepted, newFollower);
+            return new Cluster(data, newHeldVersion, newHasArchive, archiveId, fence, isAccepted, newFollower);
         }
     }
 
     private record Approval(int clusterIndex, int acceptedIndex, boolean isGuaranteed, boolean isAcknowledged) {}
 
-    private record State(ArchiveHeader newest, Map<Long, Data> cuts, List<Cluster> clusters, List<Approval> approvals) {
-        State withCluster(int index, Cluster cluster) {
-            return new State(newest, cuts, replaceElement(clusters, index, _ -> cluster), approvals);
+    /** A target that is not in use: the state of the archive at an earlier step, or the original of a copy that is in use. */
+    private record Snapshot(ArchiveHeader newest, Map<Long, Data> cuts, List<Long> provenCuts, boolean isCopy) {}
+
+    /** {@code provenCuts} are those whose nonces the target in use still has. */
+    private record TargetFiles(
+            List<Long> provenCuts, boolean isCopy, @Nullable Snapshot other, boolean hasFaultsLeft) {
+        TargetFiles withProvenCuts(Stream<Long> cuts) {
+            return new TargetFiles(cuts.toList(), isCopy, other, hasFaultsLeft);
         }
 
-        State withNewest(ArchiveHeader header) {
-            return new State(header, cuts, clusters, approvals);
+        TargetFiles retainProof(long cut) {
+            return withProvenCuts(provenCuts.stream().filter(proven -> proven == cut));
+        }
+    }
+
+    private record State(
+            ArchiveHeader newest,
+            Map<Long, Data> cuts,
+            TargetFiles files,
+            List<Cluster> clusters,
+            List<Approval> approvals) {
+        State withCluster(int index, Cluster cluster) {
+            return new State(newest, cuts, files, replaceElement(clusters, index, _ -> cluster), approvals);
+        }
+
+        State withClaim(ArchiveHeader header) {
+            return new State(header, cuts, files.retainProof(header.latestCut().sequence()), clusters, approvals);
+        }
+
+        State withFiles(TargetFiles newFiles) {
+            return new State(newest, cuts, newFiles, clusters, approvals);
+        }
+
+        /** Stops every follower. */
+        State withTarget(ArchiveHeader header, Map<Long, Data> newCuts, TargetFiles newFiles) {
+            return new State(
+                    header,
+                    newCuts,
+                    newFiles,
+                    clusters.stream()
+                            .map(cluster -> cluster.withArchive(cluster.heldVersion, cluster.hasArchive, null))
+                            .toList(),
+                    approvals);
+        }
+
+        /** Returns the newest header as {@link ArchiveLog#claimLog} passes it to a rule. */
+        ArchiveHeader judgeNewest() {
+            return files.provenCuts.contains(newest.latestCut().sequence()) ? newest : newest.toUnproven();
         }
 
         State withAcknowledgement(int approval) {
@@ -103,6 +155,7 @@ final class ArchiveModel {
                     : new State(
                             newest,
                             cuts,
+                            files,
                             clusters,
                             replaceElement(
                                     approvals,
@@ -112,7 +165,11 @@ final class ArchiveModel {
 
         State stopOvertakenFollowers() {
             return new State(
-                    newest, cuts, clusters.stream().map(this::stopIfOvertaken).toList(), approvals);
+                    newest,
+                    cuts,
+                    files,
+                    clusters.stream().map(this::stopIfOvertaken).toList(),
+                    approvals);
         }
 
         private Cluster stopIfOvertaken(Cluster cluster) {
@@ -144,8 +201,14 @@ final class ArchiveModel {
     private final int maxObjectCount;
     private final int maxClusterCount;
     private final int maxVersion;
+    private final boolean hasFaults;
+    private final Map<SchemaWeakening, Boolean> isHeldByWeakening = new EnumMap<>(SchemaWeakening.class);
 
-    ArchiveModel(Defect defect, int maxObjectCount, int maxClusterCount, int maxVersion) {
+    ArchiveModel(Defect defect, int maxObjectCount, int maxClusterCount, int maxVersion, boolean hasFaults) {
+        this.hasFaults = hasFaults;
+        for (SchemaWeakening weakening : SchemaWeakening.values()) {
+            isHeldByWeakening.put(weakening, weakening.isHeld() && defect != Defect.USE_SCHEMA_BEFORE_ARCHIVE);
+        }
         this.defect = defect;
         this.maxObjectCount = maxObjectCount;
         this.maxClusterCount = maxClusterCount;
@@ -163,7 +226,8 @@ final class ArchiveModel {
             queue.add(new State(
                     header,
                     Map.of(1L, data),
-                    List.of(new Cluster(data, 0, true, 0, false, new Follower(header, null))),
+                    new TargetFiles(List.of(1L), false, null, hasFaults),
+                    List.of(new Cluster(data, 0, true, ARCHIVE_ID, 0, false, new Follower(header, null))),
                     List.of()));
             steps.put(hashState(queue.getLast()), new Step(null, "start with isArchived=" + isArchived));
         }
@@ -201,6 +265,7 @@ final class ArchiveModel {
                 addFollowerSteps(
                         state, index, (action, next) -> successors.accept("follower of " + name + action, next));
             }
+            addFaults(state, successors);
             if (state.clusters.size() < maxClusterCount) {
                 state.cuts.keySet().forEach(cut -> successors.accept("restore cut " + cut, restoreCut(state, cut)));
             }
@@ -227,20 +292,22 @@ final class ArchiveModel {
                     new State(
                                     state.newest,
                                     state.cuts,
+                                    state.files,
                                     state.clusters,
                                     Stream.concat(state.approvals.stream(), Stream.of(approval))
                                             .toList())
                             .withCluster(index, cluster.withData(state.approvals.size(), data.isArchived, data.guard)));
         }
         Cluster changed = cluster.withData(data.approval, !data.isArchived, data.guard);
-        boolean isHeld = cluster.hasArchive
-                && (data.isArchived || cluster.heldVersion > 0)
-                && defect != Defect.USE_SCHEMA_BEFORE_ARCHIVE;
-        successors.accept(
-                "changes the schema",
-                state.withCluster(
-                        index,
-                        changed.withArchive(isHeld ? changed.data.version : 0, cluster.hasArchive, cluster.follower)));
+        isHeldByWeakening.forEach((weakening, isRefused) -> {
+            boolean isHeld = cluster.hasArchive && (data.isArchived || cluster.heldVersion > 0) && isRefused;
+            successors.accept(
+                    "changes the schema: " + weakening,
+                    state.withCluster(
+                            index,
+                            changed.withArchive(
+                                    isHeld ? changed.data.version : 0, cluster.hasArchive, cluster.follower)));
+        });
         if (data.guard != Guard.OPEN) {
             Data accepted = new Data(data.version, data.approval, data.isArchived, Guard.OPEN, index);
             successors.accept(
@@ -251,17 +318,24 @@ final class ArchiveModel {
                                     accepted,
                                     cluster.heldVersion,
                                     cluster.hasArchive,
+                                    cluster.archiveId,
                                     cluster.fence,
                                     true,
                                     cluster.follower)));
         }
         if (cluster.hasArchive) {
-            ArchiveHeader end =
-                    tryClaim(state, () -> ArchiveClaims.createEnd(state.newest, describeCluster(index, cluster)));
+            ArchiveHeader end = tryClaim(
+                    state,
+                    () -> ArchiveClaims.createEnd(state.judgeNewest(), isCopy(state), describeCluster(index, cluster)));
             if (end != null) {
                 successors.accept(
                         "unfollows",
-                        state.withNewest(end).withCluster(index, cluster.withArchive(0, false, cluster.follower)));
+                        state.withClaim(end)
+                                .withFiles(
+                                        defect == Defect.END_KEEPS_NONCE
+                                                ? state.files
+                                                : state.files.withProvenCuts(Stream.empty()))
+                                .withCluster(index, cluster.withArchive(0, false, cluster.follower)));
             }
         }
     }
@@ -271,8 +345,9 @@ final class ArchiveModel {
         ArchiveClaims.Cluster description = defect == Defect.CLAIM_AFTER_FOREIGN_FENCE
                 ? new ArchiveClaims.Cluster(new UUID(0, index), ARCHIVE_ID, true, state.newest.sequence())
                 : describeCluster(index, cluster);
-        ArchiveHeader claim =
-                tryClaim(state, () -> ArchiveClaims.createFollowerClaim(state.newest, description, List.of()));
+        ArchiveHeader claim = tryClaim(
+                state,
+                () -> ArchiveClaims.createFollowerClaim(state.judgeNewest(), isCopy(state), description, List.of()));
         // A restart of the newest writer changes nothing but the sequence number.
         if (claim != null && (cluster.follower == null || !state.newest.equals(cluster.follower.header))) {
             Data data = cluster.data;
@@ -282,13 +357,14 @@ final class ArchiveModel {
                     : data;
             successors.accept(
                     "claims",
-                    state.withNewest(claim)
+                    adoptTarget(state.withClaim(claim))
                             .withCluster(
                                     index,
                                     new Cluster(
                                             claimed,
                                             cluster.heldVersion,
                                             true,
+                                            claim.archiveId(),
                                             cluster.fence,
                                             cluster.isAccepted,
                                             new Follower(claim, null))));
@@ -303,13 +379,16 @@ final class ArchiveModel {
         if (state.newest.equals(follower.header) && hasNewData) {
             long sequence = state.newest.sequence() + 1;
             var header = new ArchiveHeader(
-                    sequence, 0, 0, ARCHIVE_ID, new CutReference(sequence, 0, true), state.newest.body());
+                    sequence, 0, 0, state.newest.archiveId(), new CutReference(sequence, 0, true), state.newest.body());
             // The first cut stands for all that are not the latest.
             Map<Long, Data> cuts = new TreeMap<>(Map.of(1L, state.cuts.get(1L), sequence, cluster.data));
+            TargetFiles files = state.files.withProvenCuts(Stream.concat(
+                    state.files.retainProof(state.newest.latestCut().sequence()).provenCuts.stream(),
+                    Stream.of(sequence)));
             successors.accept(
                     "stores",
                     setFollower(
-                            new State(header, cuts, state.clusters, state.approvals),
+                            new State(header, cuts, files, state.clusters, state.approvals),
                             index,
                             new Follower(header, cluster.data)));
         } else if (defect == Defect.UNCONDITIONAL_WRITE) {
@@ -321,14 +400,59 @@ final class ArchiveModel {
             successors.accept(
                     "reports",
                     state.withAcknowledgement(follower.stored.approval)
+                            // An overtaking claim has replaced the nonce already.
+                            .withFiles(
+                                    defect == Defect.REPORT_KEEPS_OLD_NONCE || follower.header == null
+                                            ? state.files
+                                            : state.files.retainProof(
+                                                    follower.header.latestCut().sequence()))
                             .withCluster(
                                     index,
                                     cluster.withArchive(heldVersion, true, new Follower(follower.header, null))));
         }
     }
 
+    /** Nothing protects a cluster from the loss of a fence, or from the original of a copy that is restored, so these faults precede the restores. */
+    private void addFaults(State state, BiConsumer<String, State> successors) {
+        TargetFiles files = state.files;
+        Snapshot other = files.other;
+        if (!files.hasFaultsLeft) {
+            return;
+        }
+        if (other == null) {
+            var copy = new Snapshot(
+                    state.newest, state.cuts, defect == Defect.COPY_KEEPS_PROOF ? files.provenCuts : List.of(), true);
+            successors.accept(
+                    "the target is copied", state.withFiles(new TargetFiles(files.provenCuts, false, copy, true)));
+            return;
+        }
+        var current = new Snapshot(state.newest, state.cuts, files.provenCuts, files.isCopy);
+        successors.accept(
+                "the other target is used",
+                state.withTarget(
+                        other.newest, other.cuts, new TargetFiles(other.provenCuts, other.isCopy, current, true)));
+        if (!files.isCopy && other.isCopy && other.newest.sequence() < state.newest.sequence()) {
+            var remaining = new TargetFiles(files.provenCuts, false, null, false)
+                    .retainProof(other.newest.latestCut().sequence());
+            successors.accept(
+                    "the objects since the copy are missing", state.withTarget(other.newest, other.cuts, remaining));
+            successors.accept(
+                    "the objects since the copy are damaged",
+                    state.withTarget(other.newest.skipDamagedObjects(state.newest.sequence()), other.cuts, remaining));
+        }
+    }
+
+    private boolean isCopy(State state) {
+        return state.files.isCopy && defect != Defect.FOLLOW_A_COPY;
+    }
+
+    private static State adoptTarget(State state) {
+        TargetFiles files = state.files;
+        return state.withFiles(new TargetFiles(files.provenCuts, false, files.other, files.hasFaultsLeft));
+    }
+
     private State restoreCut(State state, long cut) {
-        ArchiveHeader newest = state.newest;
+        ArchiveHeader newest = state.judgeNewest();
         ArchiveHeader seen = defect == Defect.RESUME_AFTER_ANY_OBJECT
                 ? new ArchiveHeader(
                         newest.sequence(),
@@ -353,6 +477,7 @@ final class ArchiveModel {
                         data.acceptedIndex),
                 0,
                 defect != Defect.RESTORE_FORGETS_ARCHIVE,
+                fence.archiveId(),
                 fence.sequence(),
                 false,
                 null);
@@ -360,6 +485,7 @@ final class ArchiveModel {
         return new State(
                         fence,
                         state.cuts,
+                        new TargetFiles(state.withClaim(fence).files.provenCuts, false, null, false),
                         Stream.concat(state.clusters.stream(), Stream.of(restored))
                                 .toList(),
                         state.approvals)
@@ -372,7 +498,13 @@ final class ArchiveModel {
             ArchiveLog.Claim claim = rule.get();
             return claim == null
                     ? state.newest
-                    : new ArchiveHeader(state.newest.sequence() + 1, 0, 0, ARCHIVE_ID, claim.latestCut(), claim.body());
+                    : new ArchiveHeader(
+                            state.newest.sequence() + 1,
+                            0,
+                            0,
+                            state.newest.archiveId() + (claim.hasNewArchiveId() ? 1 : 0),
+                            claim.latestCut(),
+                            claim.body());
         } catch (IllegalStateException _) {
             return null;
         }
@@ -389,7 +521,7 @@ final class ArchiveModel {
 
     private static ArchiveClaims.Cluster describeCluster(int index, Cluster cluster) {
         return new ArchiveClaims.Cluster(
-                new UUID(0, index), cluster.hasArchive ? ARCHIVE_ID : 0, cluster.hasArchive, cluster.fence);
+                new UUID(0, index), cluster.hasArchive ? cluster.archiveId : 0, cluster.hasArchive, cluster.fence);
     }
 
     private static Entries createEntries(int index, boolean resumesDecisions) {

@@ -11,7 +11,15 @@ import org.junit.jupiter.params.provider.EnumSource;
 final class ArchiveModelTest {
     @Test
     void paysNoRefundTwice() {
-        ArchiveModel.Result result = exploreStates(Defect.NONE, 6);
+        ArchiveModel.Result result = exploreStates(Defect.NONE, 6, false);
+        System.out.println(result);
+        assertThat(result.trace()).isEmpty();
+        assertThat(result.resumedCount()).isPositive();
+    }
+
+    @Test
+    void paysNoRefundTwiceAfterACopyOrADamagedOrMissingTail() {
+        ArchiveModel.Result result = exploreStates(Defect.NONE, 6, true);
         System.out.println(result);
         assertThat(result.trace()).isEmpty();
         assertThat(result.resumedCount()).isPositive();
@@ -20,17 +28,18 @@ final class ArchiveModelTest {
     @ParameterizedTest
     @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
     void paysARefundTwiceWithoutAnyOneRule(Defect defect) {
-        ArchiveModel.Result result = exploreStates(defect, 8);
+        ArchiveModel.Result result = exploreStates(defect, 8, defect.needsFaults());
         System.out.println(defect + ": " + result);
         assertThat(result.trace()).isNotEmpty();
     }
 
-    private static ArchiveModel.Result exploreStates(Defect defect, int objectCount) {
+    private static ArchiveModel.Result exploreStates(Defect defect, int objectCount, boolean hasFaults) {
         return new ArchiveModel(
                         defect,
                         Integer.getInteger("model.objects", objectCount),
-                        Integer.getInteger("model.clusters", 3),
-                        Integer.getInteger("model.changes", 1))
+                        Integer.getInteger("model.clusters", hasFaults ? 2 : 3),
+                        Integer.getInteger("model.changes", 1),
+                        hasFaults)
                 .exploreStates();
     }
 }

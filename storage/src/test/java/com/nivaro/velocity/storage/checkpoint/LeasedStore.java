@@ -61,6 +61,17 @@ final class LeasedStore implements ObjectStore {
     }
 
     @Override
+    public SortedMap<String, Long> listObjectsAfter(String directory, String afterName, int maxCount)
+            throws IOException {
+        return store.listObjectsAfter(directory, afterName, maxCount);
+    }
+
+    @Override
+    public @Nullable Identity findIdentity(String name) throws IOException {
+        return store.findIdentity(name);
+    }
+
+    @Override
     public void writeObject(String name, Content content) throws IOException {
         applyDelay(name);
         store.writeObject(name, content);

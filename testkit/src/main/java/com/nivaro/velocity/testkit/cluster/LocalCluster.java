@@ -93,8 +93,9 @@ public final class LocalCluster {
      * starts it. If a node cannot be restored, the directory is deleted.
      */
     public void restoreCluster(ClusterSettings settings, RestoredCluster restored, Consumer<Path> nodeRestorer) {
+        RestoredCluster.requireRestorable(files.directory(), settings, restored.partitionCount());
         ClusterState state = ClusterState.createState(files.directory(), restored.createPlan(settings), null);
-        restored.installFiles(files, settings);
+        restored.installFiles(files);
         try {
             state.nodes().forEach(node -> files.writeNodeConfig(state, node));
             state.nodes().forEach(node -> nodeRestorer.accept(node.getConfigFile()));

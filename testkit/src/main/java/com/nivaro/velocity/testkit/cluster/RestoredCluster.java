@@ -18,11 +18,27 @@ public record RestoredCluster(
         int partitionCount,
         String schemaText,
         @Nullable Path secretFile) {
-    ClusterPlan createPlan(ClusterSettings settings) {
+    /** Throws, and changes nothing, unless {@code settings} are valid for the backup, and {@code directory} is absent or empty. */
+    public static void requireRestorable(Path directory, ClusterSettings settings, int partitionCount) {
         if (settings.partitionCount() != null && settings.partitionCount() != partitionCount) {
             throw new IllegalArgumentException(
                     "partitions=%s differs from the backup's %s".formatted(settings.partitionCount(), partitionCount));
         }
+        var _ = ClusterPlan.createPlan(settings);
+        if (settings.schemaFile() != null) {
+            throw new IllegalArgumentException("--schema cannot be given: a restored cluster has the backup's schema");
+        }
+        try (Stream<Path> children = Files.exists(directory) ? Files.list(directory) : Stream.empty()) {
+            if (children.findAny().isPresent()) {
+                throw new IllegalArgumentException(
+                        "%s is not empty; a restore never overwrites data".formatted(directory));
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    ClusterPlan createPlan(ClusterSettings settings) {
         ClusterPlan plan = ClusterPlan.createPlan(settings);
         return new ClusterPlan(
                 clusterId,
@@ -37,15 +53,9 @@ public record RestoredCluster(
     }
 
     /** Writes the schema and the secret into a directory that is absent or empty. */
-    void installFiles(ClusterFiles files, ClusterSettings settings) {
-        if (settings.schemaFile() != null) {
-            throw new IllegalArgumentException("--schema cannot be given: a restored cluster has the backup's schema");
-        }
-        try (Stream<Path> children = Files.list(Files.createDirectories(files.directory()))) {
-            if (children.findAny().isPresent()) {
-                throw new IllegalArgumentException(
-                        "%s is not empty; a restore never overwrites data".formatted(files.directory()));
-            }
+    void installFiles(ClusterFiles files) {
+        try {
+            Files.createDirectories(files.directory());
             if (secretFile != null) {
                 files.getSecrets().copySecret(secretFile);
             }
