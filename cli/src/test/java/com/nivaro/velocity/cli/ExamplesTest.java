@@ -1,6 +1,7 @@
 package com.nivaro.velocity.cli;
 
 import static com.nivaro.velocity.cli.CommandResult.runCommand;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -14,7 +15,9 @@ import com.nivaro.velocity.examples.MockPaymentProvider;
 import com.nivaro.velocity.examples.PaymentProvider;
 import com.nivaro.velocity.examples.RefundService;
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -175,6 +178,38 @@ class ExamplesTest {
         decideAmount("cancel_refund", "last-" + chargeId, chargeId, 1000);
         assertThat(payoutIds).hasSize(1);
         assertThat(failure).hasMessageContaining(paidFile.toString());
+    }
+
+    @Test
+    void refundServiceReportsAnErasedRefundOnceAndPaysTheOthers(@TempDir Path stateDirectory) throws IOException {
+        for (String card : List.of("erased", "kept")) {
+            client.append(
+                    "transactions",
+                    Event.withId(card).with("card", card).with("merchant", "m").with("amount", 700));
+            client.decide(
+                    "transactions",
+                    DecisionRequest.of("refund", "refund-" + card, card)
+                            .withEventId(card)
+                            .with("amount", 700));
+        }
+        client.erase("transactions", "erased");
+        List<String> paidChargeIds = new ArrayList<>();
+        var service = new RefundService(
+                client, (_, chargeId, _) -> paidChargeIds.add(chargeId), stateDirectory.resolve("cursor"));
+        PrintStream originalError = System.err;
+        var reports = new ByteArrayOutputStream();
+        System.setErr(new PrintStream(reports, true, UTF_8));
+        try {
+            service.payOutstandingRefunds();
+            service.payOutstandingRefunds();
+        } finally {
+            System.setErr(originalError);
+        }
+
+        assertThat(paidChargeIds).containsOnlyOnce("kept").doesNotContain("erased");
+        assertThat(reports.toString(UTF_8)).containsOnlyOnce("idempotency_key=refund-erased");
+        // The other tests read the same feed, and must find nothing to pay.
+        client.erase("transactions", "kept");
     }
 
     private static void decideAmount(String decision, String idempotencyKey, String chargeId, long amountCents) {

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one page of a stream's outcome feed from all partitions. */
@@ -28,21 +29,24 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
     /** Nodes bound a page by its encoded size, but a field of 3 bytes takes about 100 on the heap. */
     private static final int MAX_PAGE_FIELD_COUNT = 500_000;
 
+    /** The erased decisions that an error names. */
+    private static final int MAX_NAMED_COUNT = 10;
+
     /** {@code expiredCounts} has the number of expired outcomes from the cursor to each outcome, and to the page's end.
-     * {@code passesErasedDecision} says that those before the first outcome include one of an erased decision. */
+     * {@code erased} has the erased decisions among those before the first outcome. */
     private record PartitionPage(
             int partition,
             List<DecisionResult> outcomes,
             FeedHistory history,
             long[] expiredCounts,
-            boolean passesErasedDecision) {
-        PartitionPage prependGap(long count, boolean hasErasedDecision) {
+            List<ErasedOutcome> erased) {
+        PartitionPage prependGap(long count, List<ErasedOutcome> earlierErased) {
             return new PartitionPage(
                     partition,
                     outcomes,
                     history,
                     Arrays.stream(expiredCounts).map(own -> own + count).toArray(),
-                    passesErasedDecision || hasErasedDecision);
+                    Stream.concat(earlierErased.stream(), erased.stream()).toList());
         }
     }
 
@@ -71,23 +75,23 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
         return requestPage(partition, skipCount, false).thenCompose(page -> {
             long consumedCount = cursor.getConsumedCount(partition, page.history);
             return consumedCount == skipCount
-                    ? skipExpiredOutcomes(page, skipCount, 0, false)
+                    ? skipExpiredOutcomes(page, skipCount, 0, List.of())
                     : readPartition(partition, consumedCount);
         });
     }
 
     /** An empty page means the end of the feed, so this reads on while a page has only expired outcomes. */
     private CompletableFuture<PartitionPage> skipExpiredOutcomes(
-            PartitionPage page, long skipCount, long earlierExpiredCount, boolean hasErasedDecision) {
+            PartitionPage page, long skipCount, long earlierExpiredCount, List<ErasedOutcome> earlierErased) {
+        PartitionPage extended = page.prependGap(earlierExpiredCount, earlierErased);
         if (!page.outcomes.isEmpty() || page.expiredCounts[0] == 0) {
-            return CompletableFuture.completedFuture(page.prependGap(earlierExpiredCount, hasErasedDecision));
+            return CompletableFuture.completedFuture(extended);
         }
-        long expiredCount = earlierExpiredCount + page.expiredCounts[0];
+        long expiredCount = extended.expiredCounts[0];
         return requestPage(page.partition, skipCount + expiredCount, true)
                 .thenCompose(next -> cursor.getConsumedCount(page.partition, next.history) == skipCount
                                 && next.history.timelines().equals(page.history.timelines())
-                        ? skipExpiredOutcomes(
-                                next, skipCount, expiredCount, hasErasedDecision || page.passesErasedDecision)
+                        ? skipExpiredOutcomes(next, skipCount, expiredCount, extended.erased)
                         : readPartition(page.partition, skipCount));
     }
 
@@ -112,8 +116,18 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
                 element -> DecisionCalls.readOwnOutcome(call.cluster(), stream, true, element, partition));
         long[] expiredCounts = new long[outcomes.size() + 1];
         FeedHistory history = FeedHistory.read(answer, cursor.clusterId(), expiredCounts);
-        return new PartitionPage(
-                partition, outcomes, history, expiredCounts, answer.hasRemaining() && answer.readBoolean());
+        return new PartitionPage(partition, outcomes, history, expiredCounts, readErased(answer, partition));
+    }
+
+    private static List<ErasedOutcome> readErased(ByteReader answer, int partition) {
+        if (!answer.hasRemaining() || !answer.readBoolean()) {
+            return List.of();
+        }
+        // A node of release 0.4.0 says only that there is one.
+        List<String> keys = answer.hasRemaining() ? answer.readList(ByteReader::readString) : List.of("");
+        return keys.stream()
+                .map(key -> new ErasedOutcome(partition, key.isEmpty() ? null : key))
+                .toList();
     }
 
     /** Takes the oldest outcomes first. A partition that failed is skipped, unless the page would seem to be the end. */
@@ -143,11 +157,19 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
             expiredCount += page.expiredCounts[(int) takenCount];
             addedCounts.put(page.partition, takenCount + page.expiredCounts[(int) takenCount]);
         }
-        if (!options.skipErased() && pages.stream().anyMatch(PartitionPage::passesErasedDecision)) {
+        List<ErasedOutcome> erased =
+                pages.stream().flatMap(page -> page.erased.stream()).toList();
+        if (!options.skipErased() && !erased.isEmpty()) {
             throw new VelocityException(
                     ErrorCode.OUTCOMES_EXPIRED,
-                    "the key of an unread decision has been erased, and an approval may be unpaid; reconcile it, and then read with"
-                            + " skip_erased (--skip-erased, ReadOptions.withErasedSkipped)");
+                    ("the key of an unread decision has been erased, and an approval may be unpaid: %s%s. Read with skip_erased"
+                                    + " (--skip-erased, ReadOptions.withErasedSkipped), and reconcile each decision that the page names")
+                            .formatted(
+                                    erased.stream()
+                                            .limit(MAX_NAMED_COUNT)
+                                            .map(ErasedOutcome::toString)
+                                            .collect(Collectors.joining(", ")),
+                                    erased.size() > MAX_NAMED_COUNT ? " and others" : ""));
         }
         if (expiredCount > 0 && !options.skipExpired()) {
             throw new VelocityException(
@@ -159,7 +181,7 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
         OutcomeCursor next = cursor.advance(addedCounts, historyByPartition);
         // A consumer with the client of 0.3.0 passes expired outcomes through such a read, and must parse its cursor.
         boolean keepsFormat = limit == 0 && cursor.marksByPartition().isEmpty();
-        return new OutcomePage(outcomes, (keepsFormat ? next.withoutMarks() : next).toString(), expiredCount);
+        return new OutcomePage(outcomes, (keepsFormat ? next.withoutMarks() : next).toString(), expiredCount, erased);
     }
 
     private int getPartitionCount() {

@@ -2,12 +2,15 @@ package com.nivaro.velocity.examples;
 
 import com.nivaro.velocity.client.DecisionRequest;
 import com.nivaro.velocity.client.DecisionResult;
+import com.nivaro.velocity.client.ErasedOutcome;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.OutcomePage;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.StoredEvent;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.CompositeKeys;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.VelocityException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -20,7 +23,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Pays every approved refund exactly once, wherever the process crashes. The outcome feed repeats an approval until the
@@ -64,21 +66,34 @@ public final class RefundService {
 
     /** Pays the approvals that follow the stored cursor. Call it at start and then periodically. */
     public void payOutstandingRefunds() throws IOException {
-        OutcomePage page = readPage(Files.exists(cursorFile) ? Files.readString(cursorFile) : null);
-        while (!page.outcomes().isEmpty()) {
+        String cursor = Files.exists(cursorFile) ? Files.readString(cursorFile) : null;
+        while (true) {
+            // Only the outcomes of guarded appends expire, so skipping them omits no payout.
+            OutcomePage page = client.readOutcomes(
+                    STREAM, cursor, VelocityClient.DEFAULT_OUTCOME_PAGE_SIZE, ReadOptions.DEFAULTS.withErasedSkipped());
+            page.erased().forEach(this::reportErasure);
             for (DecisionResult outcome : page.outcomes()) {
                 payIfApproved(outcome);
             }
-            storeCursor(page.cursor());
-            page = readPage(page.cursor());
+            if (!page.outcomes().isEmpty() || !page.erased().isEmpty()) {
+                storeCursor(page.cursor());
+            }
+            if (page.outcomes().isEmpty()) {
+                return;
+            }
+            cursor = page.cursor();
         }
     }
 
-    // Only the outcomes of guarded appends expire, so skipping them omits no payout. A refund whose card is
-    // erased before it is read fails this call, until an operator has reconciled it.
-    private OutcomePage readPage(@Nullable String cursor) {
-        return client.readOutcomes(
-                STREAM, cursor, VelocityClient.DEFAULT_OUTCOME_PAGE_SIZE, ReadOptions.DEFAULTS.withExpiredSkipped());
+    /** The outcome and the amount of such a decision are gone, so only the service's own records can settle it. */
+    private void reportErasure(ErasedOutcome outcome) {
+        UUID decisionId = outcome.decisionId();
+        System.err.printf(
+                "service: the card of %s has been erased; %s%n",
+                outcome,
+                decisionId != null && ledger.isPaid(decisionId)
+                        ? "its refund is paid"
+                        : "if it was an approved refund, settle it by hand");
     }
 
     // replayed() is not checked: the attempt that executed the decision may have crashed before it paid.
@@ -105,7 +120,16 @@ public final class RefundService {
             return;
         }
         long startedCents = payouts.values().stream().mapToLong(Long::longValue).sum();
-        long refundedCents = readRefundedCents(outcome.key(), chargeId);
+        long refundedCents;
+        try {
+            refundedCents = readRefundedCents(outcome.key(), chargeId);
+        } catch (VelocityException failure) {
+            if (failure.getCode() != ErrorCode.ERASED) {
+                throw failure;
+            }
+            reportErasure(new ErasedOutcome(outcome.position().partition(), outcome.idempotencyKey()));
+            return;
+        }
         payouts.putAll(allocatePayouts(charge, unpaidAmounts, refundedCents - startedCents));
         if (startedCents > refundedCents) {
             System.err.printf(

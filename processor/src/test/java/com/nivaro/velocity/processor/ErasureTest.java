@@ -174,6 +174,21 @@ class ErasureTest {
     }
 
     @Test
+    void namesAnErasedRefundByItsIdempotencyKeyAlsoAfterAPurge() {
+        int index = CHARGE_COUNT;
+        byte[] outcome =
+                Objects.requireNonNull(replica.getState().findRecentRecord(RecordKeys.createFeedKey(0, index)));
+        byte[] purged = OutcomeRecord.encodeErasedValue(outcome);
+        byte[] purgedByFormerRelease = OutcomeRecord.getTombstone(purged)
+                .write(new ByteWriter().writeByte(purged[0]))
+                .toByteArray();
+        eraseCard();
+
+        assertThat(readErasedKeys(index, outcome)).containsExactly(createIdempotencyKey(ERASED_CARD));
+        assertThat(readErasedKeys(index, purgedByFormerRelease)).containsExactly("");
+    }
+
+    @Test
     void leavesTheKeyOutOfABackfill() {
         eraseCard();
 
@@ -238,6 +253,21 @@ class ErasureTest {
         long[] passedCounts = new long[count + 1];
         FeedHistory.read(page, new UUID(1, 1), passedCounts);
         return "%s outcomes, %s passed%s".formatted(count, passedCounts[count], page.hasRemaining() ? ", marked" : "");
+    }
+
+    private List<String> readErasedKeys(int index, byte[] feedValue) {
+        ByteWriter query = new ByteWriter()
+                .writeBytes(REQUESTS.encodeFeedRead(index, 1))
+                .writeByte(RequestFlags.FEED_REPORTS_EXPIRY);
+        PreparedRead read =
+                replica.getState().prepareRead(FrameType.READ_OUTCOME_FEED, new ByteReader(query.toByteArray()));
+        var answer = new ByteWriter();
+        read.writeAnswer(Arrays.copyOf(new byte[][] {feedValue}, read.getRecordKeys().length), TIME, answer);
+        var page = new ByteReader(answer.toByteArray());
+        assertThat(page.readCount()).isZero();
+        FeedHistory.read(page, new UUID(1, 1), new long[1]);
+        assertThat(page.readBoolean()).isTrue();
+        return page.readList(ByteReader::readString);
     }
 
     private void eraseCard() {

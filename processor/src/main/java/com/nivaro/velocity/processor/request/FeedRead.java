@@ -1,6 +1,7 @@
 package com.nivaro.velocity.processor.request;
 
 import com.nivaro.velocity.processor.definition.StreamDefinition;
+import com.nivaro.velocity.processor.format.ErasedOutcomes;
 import com.nivaro.velocity.processor.format.FeedRecord;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
@@ -15,6 +16,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A page of a partition's outcome feed, with the timelines and the expired outcomes that a cursor must count. */
@@ -95,7 +97,7 @@ final class FeedRead implements PreparedRead {
                 ? Math.max(countExpiredInSpan(stored), expiredRanges.countExpired(skipCount, getExpiredTime()))
                 : 0;
 
-        boolean passesErasedDecision = false;
+        List<String> erasedKeys = new ArrayList<>();
         for (long index = expiredCount; index < limit && isDecided(index) && pageBytes < maxPageBytes; index++) {
             byte[] outcome = findOutcome(stored[(int) index]);
             if (outcome == null && isErasedDecision(stored[(int) index])) {
@@ -103,7 +105,7 @@ final class FeedRead implements PreparedRead {
                 if (!page.isEmpty()) {
                     break;
                 }
-                passesErasedDecision = true;
+                erasedKeys.add(ErasedOutcomes.readIdempotencyKey(Objects.requireNonNull(stored[(int) index])));
             }
             if (outcome == null && reportsExpiry && canHaveGaps()) {
                 expiredCount++;
@@ -118,7 +120,7 @@ final class FeedRead implements PreparedRead {
             pageBytes += outcome.length;
             expiredCounts.add(expiredCount);
         }
-        if (page.isEmpty() && expiredCount > 0 && !passesErasedDecision) {
+        if (page.isEmpty() && expiredCount > 0 && erasedKeys.isEmpty()) {
             expiredRanges.addRange(skipCount, skipCount + expiredCount, getExpiredTime());
         }
         answer.writeList(page, OutcomeRecord::writeOutcome);
@@ -137,8 +139,8 @@ final class FeedRead implements PreparedRead {
                             components.feed().getCount(streamId)),
                     FeedHistory.Epoch::write);
         }
-        if (listsEpochs && passesErasedDecision) {
-            answer.writeBoolean(true);
+        if (listsEpochs && !erasedKeys.isEmpty()) {
+            answer.writeBoolean(true).writeList(erasedKeys, (key, list) -> list.writeString(key));
         }
     }
 

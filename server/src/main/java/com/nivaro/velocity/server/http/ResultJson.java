@@ -4,6 +4,7 @@ import com.nivaro.velocity.client.Answer;
 import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.ClusterStatus;
 import com.nivaro.velocity.client.DecisionResult;
+import com.nivaro.velocity.client.ErasedOutcome;
 import com.nivaro.velocity.client.EventPage;
 import com.nivaro.velocity.client.EventResult;
 import com.nivaro.velocity.client.KeyFeatures;
@@ -94,10 +95,8 @@ public final class ResultJson {
             case ListedEvent event -> writeListedEvent(json, event);
             case StateResult result -> writeFreshness(writeMember(json, "state", result.state()), result);
             case DecisionResult result -> writeDecision(json, result);
-            case OutcomePage page ->
-                writeMember(json, "outcomes", page.outcomes())
-                        .writeStringProperty("cursor", page.cursor())
-                        .writeNumberProperty("expired_count", page.expiredCount());
+            case OutcomePage page -> writeOutcomePage(json, page);
+            case ErasedOutcome outcome -> writeErasedOutcome(json, outcome);
             case Map<?, ?> members ->
                 members.forEach((name, member) -> writeMember(json, String.valueOf(name), member));
             case Problem problem -> writeProblem(json, problem);
@@ -141,6 +140,23 @@ public final class ResultJson {
         }
         if (!result.features().isEmpty() || !result.included().isEmpty() || hasMissingKey) {
             writeMember(json, "missing", result.missing());
+        }
+    }
+
+    private static void writeOutcomePage(JsonGenerator json, OutcomePage page) {
+        writeMember(json, "outcomes", page.outcomes())
+                .writeStringProperty("cursor", page.cursor())
+                .writeNumberProperty("expired_count", page.expiredCount());
+        if (!page.erased().isEmpty()) {
+            writeMember(json, "erased", page.erased());
+        }
+    }
+
+    private static void writeErasedOutcome(JsonGenerator json, ErasedOutcome outcome) {
+        json.writeNumberProperty("partition", outcome.partition());
+        if (outcome.idempotencyKey() != null) {
+            json.writeStringProperty("idempotency_key", outcome.idempotencyKey())
+                    .writeStringProperty("decision_id", String.valueOf(outcome.decisionId()));
         }
     }
 

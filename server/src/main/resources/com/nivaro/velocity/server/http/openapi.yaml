@@ -260,7 +260,7 @@ paths:
           schema: {type: boolean, default: false}
         - name: skip_erased
           in: query
-          description: Like `skip_expired`, and also passes the erased decisions on events and keys.
+          description: Like `skip_expired`, and also passes the erased decisions on events and keys, which the page names in `erased`.
           schema: {type: boolean, default: false}
         - $ref: "#/components/parameters/timeout_ms"
         - $ref: "#/components/parameters/min_position"
@@ -696,6 +696,17 @@ components:
         outcomes: {type: array, items: {$ref: "#/components/schemas/Outcome"}}
         cursor: {type: string}
         expired_count: {type: integer, description: How many outcomes this page has passed because they expired unread.}
+        erased:
+          type: array
+          description: The erased decisions on events and keys among those. Absent if there is none, as always without `skip_erased`.
+          items:
+            type: object
+            required: [partition]
+            properties:
+              partition: {type: integer}
+              idempotency_key: {type: string, description: Absent if release 0.4.0 has purged the decision.}
+              decision_id: {type: string, format: uuid}
+            additionalProperties: false
       additionalProperties: false
     AppendResults:
       type: object

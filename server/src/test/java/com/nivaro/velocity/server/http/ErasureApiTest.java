@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -94,9 +95,12 @@ class ErasureApiTest {
         try (VelocityClient client = connectClient(ADMIN_SECRET);
                 VelocityClient eraser = connectClient(ERASER_SECRET)) {
             String cursor = client.readOutcomes(STREAM, null).cursor();
+            List<UUID> decisionIds = new ArrayList<>();
             for (String card : List.of(ERASED_CARD, KEPT_CARD)) {
                 MERCHANTS.forEach(merchant -> client.append(STREAM, createCharge(card, merchant)));
-                assertThat(client.decide(STREAM, createRefund(card)).approved()).isTrue();
+                DecisionResult refund = client.decide(STREAM, createRefund(card));
+                assertThat(refund.approved()).isTrue();
+                decisionIds.add(refund.decisionId());
             }
             String currentCursor = client.readOutcomes(STREAM, cursor).cursor();
 
@@ -114,6 +118,12 @@ class ErasureApiTest {
             assertThatThrownBy(() -> client.readOutcomes(STREAM, null)).hasMessageContaining("skip_erased");
             assertThatThrownBy(() -> readFeed(client, cursor, skipping)).hasMessageContaining("skip_erased");
             assertThat(readFeed(client, cursor, skipping.withErasedSkipped())).hasSize(MERCHANTS.size() + 1);
+            assertThatThrownBy(() -> client.readOutcomes(STREAM, cursor, 100, skipping))
+                    .hasMessageContaining("idempotency_key=r411")
+                    .hasMessageNotContaining(ERASED_CARD);
+            assertThat(ResultJson.toJson(client.readOutcomes(STREAM, cursor, 100, skipping.withErasedSkipped())))
+                    .contains("\"idempotency_key\":\"r411\",\"decision_id\":\"%s\"}]".formatted(decisionIds.getFirst()))
+                    .doesNotContain(ERASED_CARD);
             client.checkpoint();
         }
         cluster.stopAllNodes();
