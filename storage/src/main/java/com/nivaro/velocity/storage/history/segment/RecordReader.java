@@ -11,15 +11,21 @@ import com.nivaro.velocity.storage.file.Pacer;
 import com.nivaro.velocity.storage.history.segment.block.Block;
 import com.nivaro.velocity.storage.history.segment.block.BlockSearch;
 import com.nivaro.velocity.storage.history.segment.column.RowBuffer;
+import com.nivaro.velocity.storage.history.segment.dictionary.DictionaryState;
+import com.nivaro.velocity.storage.history.segment.dictionary.SelectedTexts;
 import com.nivaro.velocity.storage.history.segment.dictionary.TextSource;
 import com.nivaro.velocity.storage.history.segment.row.GroupDecoder;
 import com.nivaro.velocity.storage.history.segment.row.KeyProbe;
 import java.io.IOException;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the records of one {@link SegmentState}. Not thread-safe. */
 final class RecordReader {
+    /** They have about 40,000 events, which is more than a page of an export. */
+    private static final int MAX_SELECTED_PAGE_COUNT = 256;
+
     private final StoreContext context;
     private final SegmentState state;
     private final ByteWriter record = new ByteWriter();
@@ -65,7 +71,7 @@ final class RecordReader {
         }
         EventColumns.Visitor columnVisitor = visitor.findColumnVisitor();
         EventColumns columns = new EventColumns(columnVisitor == null ? 0 : RowBuffer.MAX_ROW_COUNT);
-        return visitGroups(segment, firstPage, StoreContext.UNLIMITED, (address, group) -> {
+        return visitEventGroups(segment, firstPage, GroupDecoder::hasFirstVersions, (address, group) -> {
             if (group.hasFirstVersions()) {
                 long endOffset = group.getOffset(group.getRowCount() - 1) + 1;
                 if (endOffset <= fromOffset) {
@@ -93,7 +99,7 @@ final class RecordReader {
     }
 
     private boolean scanUpdates(Segment segment, int firstPage, RecordScan.UpdateVisitor visitor) throws IOException {
-        return visitGroups(segment, firstPage, StoreContext.UNLIMITED, (_, group) -> {
+        return visitEventGroups(segment, firstPage, group -> !group.hasFirstVersions(), (_, group) -> {
             if (group.hasFirstVersions()) {
                 return visitor.passEvents(group.getRowCount(), group.getOffset(group.getRowCount() - 1));
             }
@@ -167,16 +173,65 @@ final class RecordReader {
 
     boolean visitGroups(Segment segment, int firstPage, Pacer pacer, TextSource texts, GroupVisitor visitor)
             throws IOException {
-        return context.blocks().visitBlocks(segment.file(), firstPage, pacer, block -> {
-            for (PackedBlocks.Item item : PackedBlocks.listItems(segment, block)) {
-                for (GroupDecoder group : GroupDecoder.openGroups(item.groups(), texts)) {
-                    if (!visitor.visitGroup(BlockAddress.create(segment.id(), item.pageIndex()), group)) {
-                        return false;
-                    }
+        return context.blocks()
+                .visitBlocks(segment.file(), firstPage, pacer, block -> visitBlock(segment, block, texts, visitor));
+    }
+
+    /**
+     * Like {@link #visitGroups}, within the bound of the dictionaries, because an export or a backfill scans all partitions at once.
+     * {@code needsTexts} selects the groups whose rows the visitor reads.
+     */
+    private boolean visitEventGroups(
+            Segment segment, int firstPage, Predicate<GroupDecoder> needsTexts, GroupVisitor visitor)
+            throws IOException {
+        DictionaryState dictionary = state.findDictionary(segment.dictionaryId());
+        if (dictionary == null || context.dictionaries().canLoadTexts(dictionary)) {
+            return visitGroups(segment, firstPage, StoreContext.UNLIMITED, visitor);
+        }
+        for (int page = firstPage; page < segment.file().getEndPage(); ) {
+            var texts = new SelectedTexts(context.dictionaryFiles(), dictionary);
+            int endPage = selectTexts(segment, page, needsTexts, texts);
+            texts.readTexts(StoreContext.UNLIMITED);
+            boolean[] continues = {true};
+            context.blocks().visitBlocks(segment.file(), page, StoreContext.UNLIMITED, block -> {
+                continues[0] = visitBlock(segment, block, texts, visitor);
+                return continues[0] && block.endPage() < endPage;
+            });
+            if (!continues[0]) {
+                return false;
+            }
+            page = endPage;
+        }
+        return true;
+    }
+
+    /** Returns the page after the blocks whose texts it has selected. */
+    private int selectTexts(Segment segment, int firstPage, Predicate<GroupDecoder> needsTexts, SelectedTexts texts)
+            throws IOException {
+        int[] endPage = {firstPage};
+        context.blocks().visitBlocks(segment.file(), firstPage, StoreContext.UNLIMITED, block -> {
+            visitBlock(segment, block, texts, (_, group) -> {
+                if (needsTexts.test(group)) {
+                    group.prefetchTexts();
+                }
+                return true;
+            });
+            endPage[0] = block.endPage();
+            return !texts.isFull() && endPage[0] - firstPage < MAX_SELECTED_PAGE_COUNT;
+        });
+        return endPage[0];
+    }
+
+    private static boolean visitBlock(Segment segment, Block block, TextSource texts, GroupVisitor visitor)
+            throws IOException {
+        for (PackedBlocks.Item item : PackedBlocks.listItems(segment, block)) {
+            for (GroupDecoder group : GroupDecoder.openGroups(item.groups(), texts)) {
+                if (!visitor.visitGroup(BlockAddress.create(segment.id(), item.pageIndex()), group)) {
+                    return false;
                 }
             }
-            return true;
-        });
+        }
+        return true;
     }
 
     private ByteReader readGroups(Segment segment, int pageIndex, KeyProbe probe, RecentBlock recent)

@@ -181,7 +181,7 @@ final class SegmentFixture implements AutoCloseable {
         store.close();
     }
 
-    private static RecordVisitor collectInto(List<TestRecord> records) {
+    static RecordVisitor collectInto(List<TestRecord> records) {
         return (_, array, keyLength, valueLength) -> records.add(TestRecord.copyOf(array, keyLength, valueLength));
     }
 }

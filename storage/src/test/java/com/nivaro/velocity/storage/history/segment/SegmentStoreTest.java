@@ -217,6 +217,32 @@ class SegmentStoreTest {
     }
 
     @Test
+    void scansARetiredDictionaryWithinTheBoundAndInFewReads() throws IOException {
+        fixture.close();
+        fixture = new SegmentFixture(directory, new SegmentOptions(10_000, 3 << 20, 8));
+        List<TestRecord> expected = new ArrayList<>();
+        for (int batch = 0; batch < 4; batch++) {
+            List<TestRecord> records = events.createEvents(80_000, batch * 100_000L, 80_000, 1);
+            fixture.appendRecords(records);
+            fixture.commitState(fixture.store.prepareSeal(_ -> true, SegmentFixture.PACER));
+            expected.addAll(records);
+        }
+        assertThat(fixture.store.getState().dictionaries()).anyMatch(DictionaryState::isRetired);
+        long writtenBytes = fixture.store.getDictionaryBytes();
+        long readCount = fixture.store.getReadCount();
+
+        List<TestRecord> scanned = new ArrayList<>();
+        RecordVisitor collector = SegmentFixture.collectInto(scanned);
+        fixture.store.scanEvents(0, 0, Long.MIN_VALUE, (address, array, keyLength, valueLength) -> {
+            assertThat(fixture.store.getDictionaryBytes()).isLessThanOrEqualTo(Math.max(writtenBytes, 3 << 20));
+            return collector.visitRecord(address, array, keyLength, valueLength);
+        });
+
+        assertThat(scanned).isEqualTo(expected);
+        assertThat(fixture.store.getReadCount() - readCount).isLessThan(expected.size() / 100);
+    }
+
+    @Test
     void releasesItsDictionaryWhileMemoryIsShort() throws IOException {
         AtomicBoolean isMemoryShort = new AtomicBoolean();
         fixture.close();

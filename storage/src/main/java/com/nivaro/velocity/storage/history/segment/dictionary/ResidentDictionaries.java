@@ -159,6 +159,23 @@ public final class ResidentDictionaries implements AutoCloseable {
         return new Texts(state, findArena(state));
     }
 
+    /**
+     * Returns whether {@link #loadTexts} would stay within the bound. It always does for a dictionary that is written, whose
+     * memory the next checkpoint needs anyway, and for one that is alone.
+     */
+    public boolean canLoadTexts(DictionaryState state) {
+        EntryArena arena = findArena(state);
+        if (arena != null) {
+            arena.releaseReference();
+        }
+        long residentBytes = getWrittenBytes() + getExpiringBytes() + keyDirectories.getAllocatedBytes();
+        long textBytes = state.texts().getCommittedBytes()
+                + (long) state.entryCount() * (EntryArena.computeEntryBytes(1) + Integer.BYTES);
+        return arena != null
+                || !state.isRetired()
+                || residentBytes + Math.min(textBytes, maxBytes) <= getCurrentMaxBytes();
+    }
+
     /** Returns a source in memory. Loaded texts stay until they are released or replaced. */
     public TextSource loadTexts(DictionaryState state, Pacer pacer) throws IOException {
         hasRecentScan = true;
