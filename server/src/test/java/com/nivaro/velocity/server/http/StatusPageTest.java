@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -114,6 +116,49 @@ class StatusPageTest {
     }
 
     @Test
+    void showsNoMisleadingFiguresInALookup() throws IOException {
+        cluster = new InProcessCluster(directory, "");
+        Files.writeString(directory.resolve("schema.yaml"), """
+                streams:
+                  transactions:
+                    fields: {card: string, amount: int}
+                    primary_key: card
+                    aggregates: {card: {last_time: {function: last, field: time, window: lifetime}}}
+                """);
+        cluster.startAllNodes();
+        browser.manage().window().setSize(new Dimension(1280, 900));
+        browser.get(getPageUrl());
+        try (RawHttpConnection http = new RawHttpConnection(cluster.getHttpPort(2))) {
+            http.post(
+                            "/v1/streams/transactions/events?timeout_ms=30000",
+                            "{'id':'%s','time':1700000000000,'fields':{'card':'4000','amount':123456789}}"
+                                    .formatted(new UUID(1, 1)))
+                    .requireOk();
+        }
+        waitForText("#lookup-key-name", "card");
+
+        submitText("lookup-key-value", "4000");
+        waitForText("#lookup-result", "amount=123456789");
+        assertThat(readText("#lookup-result tbody")).contains("last_time", "2023-11-14T22:13:20.000Z");
+        assertThat((List<?>) browser.executeScript("""
+                        return [...document.querySelectorAll('.events td')].map(cell => {
+                          const range = document.createRange();
+                          range.selectNodeContents(cell);
+                          return String(range.getClientRects().length);
+                        })"""))
+                .as("the lines of each cell")
+                .map(Object::toString)
+                .containsOnly("1");
+
+        Object textWhileWaiting = browser.executeScript("""
+                document.getElementById('lookup-key-value').value = '4000 ';
+                document.getElementById('lookup').requestSubmit();
+                return document.getElementById('lookup-result').innerText""");
+        assertThat(textWhileWaiting).asString().doesNotContain("last_time");
+        waitForText("#lookup-result", "white space");
+    }
+
+    @Test
     void showsStoppedNodesAndTheLossOfItsOwnNode() throws IOException {
         openPage("");
         waitForText("#verdict", "Healthy");
@@ -122,6 +167,7 @@ class StatusPageTest {
         waitForText("#node-3", "Down");
         waitForText("#verdict", "Degraded");
         assertThat(readText("#problems")).contains("node 3");
+        waitForText("#problems", "they stop if another of their nodes fails");
         assertThat(readText("#partitions")).contains("Unreachable");
         cluster.stopNode(2);
         waitForText("#verdict", "Partitions unavailable");

@@ -1,5 +1,6 @@
 const CHART_POINT_COUNT = 60;
 const MAX_CURRENT_STALENESS_MILLIS = 2000;
+const REPLICA_COUNT = 3;
 const USAGE_WARNING_FRACTION = 0.85;
 
 const TRAFFIC_KINDS = [
@@ -14,7 +15,7 @@ function renderCluster(status) {
     `Cluster ${status.cluster_id.slice(0, 8)} · ${status.nodes.length} nodes · ${status.partitions.length} partitions`
     + ` · schema version ${status.schema_version}${status.pending_schema_version > 0 ? " (pending)" : ""}`
     + ` · seen from ${location.host}`;
-  renderList("problems", status.problems);
+  renderList("problems", [...status.problems, ...describeRisk(status)]);
   renderList("moves", describeMoves(status));
   getElement("traffic").replaceChildren(...TRAFFIC_KINDS.map(kind => createTrafficPanel(kind, status.nodes)));
   getElement("zones").replaceChildren(...zones.map(([zone, nodes]) => createZonePanel(zone, nodes, status)));
@@ -24,6 +25,12 @@ function renderCluster(status) {
 function renderList(id, lines) {
   getElement(id).hidden = lines.length === 0;
   getElement(id).replaceChildren(...lines.map(line => createElement("li", "", line)));
+}
+
+function describeRisk(status) {
+  const exposedCount = status.partitions.filter(partition => partition.owner !== null && partition.replicas.length < REPLICA_COUNT).length;
+  return exposedCount === 0 ? [] : [`${exposedCount} of ${status.partitions.length} partitions serve without their third replica.`
+    + " Nothing is lost, but they stop if another of their nodes fails or restarts."];
 }
 
 function describeMoves(status) {

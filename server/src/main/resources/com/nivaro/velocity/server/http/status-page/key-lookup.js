@@ -1,4 +1,6 @@
 const EVENT_PAGE_SIZE = 20;
+const MIN_TIME = Date.UTC(1980);
+const MAX_TIME = Date.UTC(2200);
 
 let streams = [];
 let streamsSchemaVersion = null;
@@ -31,6 +33,7 @@ async function lookUpKey() {
   const lookupNumber = ++lookupCount;
   const key = {key_name: getElement("lookup-key-name").value, key_value: getElement("lookup-key-value").value};
   const stream = getSelectedStream();
+  getElement("lookup-result").replaceChildren(createElement("p", "muted", "Waiting for the answer"));
   let content;
   try {
     const path = `v1/streams/${encodeURIComponent(stream.name)}/keys/read`;
@@ -57,15 +60,26 @@ function createLookupResult(key, answer) {
   const rows = Object.entries(answer.aggregates).map(([name, value]) => {
     const marks = ["capped", "incomplete"].filter(mark => answer[mark]?.includes(name)).map(mark => createBadge("warning", mark));
     return createElement("tr", "",
-      createElement("th", "", name, " ", ...marks), createElement("td", "", value === null ? NO_VALUE : formatCount(value)));
+      createElement("th", "", name, " ", ...marks), createElement("td", "", formatAggregate(name, value)));
   });
   const {partition, offset} = answer.position;
   return [
     createElement("h3", "", `${key.key_name} ${key.key_value}`),
+    ...key.key_value === key.key_value.trim() ? [] : [createElement("p", "notice warning",
+      "The value begins or ends with white space, so this is another key than the one without it.")],
     createElement("table", "", createElement("tbody", "", ...rows)),
     createElement("p", "muted",
       `As of ${new Date(answer.as_of).toISOString()}, at offset ${formatCount(offset)} of partition ${partition}`),
   ];
+}
+
+/** The API has no types of aggregates, so a time is known by its name and its range. */
+function formatAggregate(name, value) {
+  if (value === null) {
+    return NO_VALUE;
+  }
+  const isTime = /(^|_)(time|at|date)(_|$)/.test(name) && Number.isInteger(value) && value >= MIN_TIME && value < MAX_TIME;
+  return isTime ? new Date(value).toISOString() : formatCount(value);
 }
 
 /** Returns the newest events of a primary key, with a button that adds older ones. */
@@ -91,7 +105,8 @@ async function createEventList(streamName, key) {
   button.addEventListener("click", addPage);
   await addPage();
   return createElement("div", "events",
-    createElement("h3", "", "Events"), createElement("table", "", createElement("thead", "", header), rows), note, button);
+    createElement("h3", "", "Events"),
+    createElement("div", "scroll", createElement("table", "", createElement("thead", "", header), rows)), note, button);
 }
 
 function createEventRow(event) {
