@@ -28,7 +28,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hashes and routes {@link UnroutedRequest}s inside a node, through a client that has every hash key. Applications do not
@@ -103,9 +105,11 @@ public final class RequestRouter {
     /**
      * Fails with {@link ErrorCode#INVALID_TOKEN} unless the cluster has kept every offset of {@code token}.
      *
-     * @param reportsLoss whether an offset that was lost without an operator's acceptance stops its partition's decisions
+     * @param reportListener unless it is null, an offset that was lost without an operator's acceptance stops its
+     *     partition's decisions, and this first gets that partition
      */
-    public CompletableFuture<Boolean> requireKeptOffsets(Token token, boolean reportsLoss, long deadlineNanos) {
+    public CompletableFuture<Boolean> requireKeptOffsets(
+            Token token, @Nullable IntConsumer reportListener, long deadlineNanos) {
         ClusterMetadata cluster = submitter.getMetadata();
         if (cluster == null) {
             throw createMissingSchemaError();
@@ -122,12 +126,21 @@ public final class RequestRouter {
                                     ErrorCode.INVALID_INPUT,
                                     "min_position on a write needs `velocity upgrade finalize`");
                         }
-                        return requireKeptOffsets(token, reportsLoss, deadlineNanos);
+                        return requireKeptOffsets(token, reportListener, deadlineNanos);
                     });
         }
         List<CompletableFuture<PositionCheck>> checks = new ArrayList<>();
-        token.forEachOffset((partition, offset) -> checks.add(
-                PositionCheck.checkOffset(submitter::submit, partition, offset, reportsLoss, deadlineNanos)));
+        token.forEachOffset((partition, offset) -> checks.add(PositionCheck.checkOffset(
+                request -> {
+                    if (reportListener != null && request.kind == Request.Kind.WRITE) {
+                        reportListener.accept(partition);
+                    }
+                    submitter.submit(request);
+                },
+                partition,
+                offset,
+                reportListener != null,
+                deadlineNanos)));
         return FutureResults.whenAllDone(checks, () -> {
             for (CompletableFuture<PositionCheck> result : checks) {
                 PositionCheck check = FutureResults.getResult(result);

@@ -122,7 +122,11 @@ final class ApiHandler {
         return router.requireKeptOffsets(
                 minPosition,
                 caller.principal()
-                        .isAllowed(Access.DECIDE_ON_STREAM, target.segments().get(3)),
+                                .isAllowed(
+                                        Access.DECIDE_ON_STREAM,
+                                        target.segments().get(3))
+                        ? partition -> access.recordLossReport(caller, partition)
+                        : null,
                 MonotonicClock.nanoTime()
                         + target.getTimeout(DEFAULT_TIMEOUT_MILLIS).toNanos());
     }

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.server.http;
 
 import com.nivaro.velocity.protocol.access.Access;
+import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.server.security.Caller;
 import com.nivaro.velocity.server.security.NodeSecurity;
 import com.nivaro.velocity.server.security.Principal;
@@ -89,6 +90,11 @@ final class RouteAccess {
         String operation = describeOperation(Route.APPEND);
         security.requireAccess(caller, Access.ADMINISTER_CLUSTER, Principal.ALL_STREAMS, operation);
         security.recordAdminAction(caller, operation, "recorded outcome or mutable values in stream=" + stream);
+    }
+
+    /** The report can stop the decisions of the partition. */
+    void recordLossReport(Caller caller, int partition) {
+        security.recordAdminAction(caller, "http:" + FrameType.REPORT_LOST_POSITION, "partition=" + partition);
     }
 
     private static String describeOperation(@Nullable Route route) {

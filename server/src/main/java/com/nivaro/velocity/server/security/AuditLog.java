@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
 
+import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.storage.file.Directories;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,9 +32,10 @@ import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Writes JSON Lines to a rotated file. Recording never blocks on the disk. Refusals have a queue of their own, whose
- * capacity per {@link #flushRecords} bounds their rate, so they cannot displace an action. Beyond it, each
- * credential still gets its first refusal and a count of the others. Thread-safe.
+ * Writes JSON Lines to a rotated file. Recording never blocks on the disk. Each credential has a quota for the actions of
+ * each operation, so it displaces no other's, from the queue or through the rotation. Refusals have a queue of their own,
+ * whose capacity per {@link #flushRecords} bounds their rate. Beyond it, each credential still gets its first refusal and a
+ * count of the others. Thread-safe.
  */
 final class AuditLog {
     static final long DEFAULT_MAX_FILE_BYTES = 64 << 20;
@@ -40,18 +43,31 @@ final class AuditLog {
     static final int MAX_REFUSALS_PER_FLUSH = 10;
     static final int MAX_DETAIL_LENGTH = 256;
 
-    private static final int MAX_ACTIONS_PER_FLUSH = 16_384;
+    /** Two requests to each of the most partitions that a cluster can have. */
+    static final int MAX_ACTION_BURST = 2 * Limits.MAX_PARTITION_COUNT;
+
+    static final int SUSTAINED_ACTIONS_PER_FLUSH = 10;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(AuditLog.class);
 
     private final @Nullable Path file;
     private final int nodeId;
     private final long maxFileBytes;
-    private final BlockingQueue<AuditRecord> actions = new ArrayBlockingQueue<>(MAX_ACTIONS_PER_FLUSH);
+
+    /** Bounded by the quotas, which only a flush replenishes. */
+    private final BlockingQueue<AuditRecord> actions = new LinkedBlockingQueue<>();
+
+    private final Map<ActionKind, ActionQuota> quotasByKind = new ConcurrentHashMap<>();
     private final BlockingQueue<AuditRecord> refusals = new ArrayBlockingQueue<>(MAX_REFUSALS_PER_FLUSH);
-    private final AtomicLong droppedActionCount = new AtomicLong();
     private final AtomicLong droppedRefusalCount = new AtomicLong();
     private final Map<String, CredentialRefusals> refusalsByCredential = new ConcurrentHashMap<>();
     private long unwrittenCount;
+
+    private record ActionKind(
+            @Nullable String credential, @Nullable String operation) {}
+
+    /** {@code droppedCount} is that since the last flush. */
+    private record ActionQuota(int usedCount, long droppedCount) {}
 
     /** The refusals of one credential since the last flush. */
     private record CredentialRefusals(
@@ -69,9 +85,18 @@ final class AuditLog {
     }
 
     void recordAction(AuditRecord record) {
-        if (file != null && !actions.offer(record)) {
-            droppedActionCount.incrementAndGet();
+        if (file == null) {
+            return;
         }
+        quotasByKind.compute(new ActionKind(record.credential(), record.operation()), (_, quota) -> {
+            int usedCount = quota == null ? 0 : quota.usedCount;
+            long droppedCount = quota == null ? 0 : quota.droppedCount;
+            if (usedCount == MAX_ACTION_BURST) {
+                return new ActionQuota(usedCount, droppedCount + 1);
+            }
+            actions.add(record);
+            return new ActionQuota(usedCount + 1, droppedCount);
+        });
     }
 
     void recordRefusal(AuditRecord record) {
@@ -108,7 +133,7 @@ final class AuditLog {
                 recordCount += recent.droppedCount;
             }
         }
-        recordCount += addCount(records, "actions_dropped", droppedActionCount.getAndSet(0));
+        recordCount += replenishQuotas(records);
         recordCount += addCount(records, "refusals_dropped", droppedRefusalCount.getAndSet(0));
         addCount(records, "records_lost", unwrittenCount);
         if (file == null || records.isEmpty()) {
@@ -126,6 +151,28 @@ final class AuditLog {
             }
             unwrittenCount += recordCount;
         }
+    }
+
+    /** Adds a record for each kind of action that has exceeded its quota, and returns the number of those actions. */
+    private long replenishQuotas(List<AuditRecord> records) {
+        var droppedCount = new AtomicLong();
+        for (ActionKind kind : List.copyOf(quotasByKind.keySet())) {
+            quotasByKind.computeIfPresent(kind, (_, quota) -> {
+                if (quota.droppedCount > 0) {
+                    records.add(new AuditRecord(
+                            Instant.now(),
+                            "actions_dropped",
+                            kind.credential,
+                            null,
+                            kind.operation,
+                            "count=" + quota.droppedCount));
+                    droppedCount.addAndGet(quota.droppedCount);
+                }
+                int usedCount = quota.usedCount - SUSTAINED_ACTIONS_PER_FLUSH;
+                return usedCount > 0 ? new ActionQuota(usedCount, 0) : null;
+            });
+        }
+        return droppedCount.get();
     }
 
     private static long addCount(List<AuditRecord> records, String event, long count) {

@@ -9,7 +9,10 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +25,10 @@ final class CredentialStore {
 
     private final Path file;
     private final AuditLog audit;
-    private String adoptedText;
+
+    /** Null after an invalid file has revoked a credential. */
+    private @Nullable String adoptedText;
+
     private String previousText;
     private String lastFailure = "";
     private volatile Map<String, Principal> principalsByHash = Map.of();
@@ -38,9 +44,8 @@ final class CredentialStore {
     CredentialStore(Path file, AuditLog audit) {
         this.file = file;
         this.audit = audit;
-        adoptedText = readFile();
-        previousText = adoptedText;
-        adoptText(adoptedText);
+        previousText = readFile();
+        adoptText(previousText);
     }
 
     @Nullable
@@ -80,7 +85,7 @@ final class CredentialStore {
                     : SecurityProblems.CREDENTIALS_MALFORMED;
             String message = String.valueOf(failure.getMessage());
             if (!message.equals(lastFailure)) {
-                LOGGER.warn("keeping the previous credentials: {}", message);
+                LOGGER.warn("keeping the previous credentials, apart from revoked ones: {}", message);
                 audit.recordAction(AuditRecord.forNode("credentials_rejected", message));
             }
             lastFailure = message;
@@ -95,14 +100,56 @@ final class CredentialStore {
                 latest.put(entry.hash(), principal);
             }
         } catch (IllegalArgumentException exception) {
+            applyRevocations(text);
             throw new ConfigException(String.valueOf(exception.getMessage()), exception);
         }
+        setPrincipals(latest);
+        adoptedText = text;
+    }
+
+    /**
+     * An invalid file adds no credential, but a mistake in one line must not keep those that other lines have removed or changed.
+     * One that an invalid line names stays as it is. A text without any of the current credentials is taken for another file.
+     */
+    private void applyRevocations(String invalidText) {
+        Map<String, Principal> validPrincipals = new HashMap<>();
+        Set<String> invalidWords = new HashSet<>();
+        for (String line : invalidText.lines().toList()) {
+            try {
+                for (CredentialEntry entry : CredentialEntry.parseFile(line, file.toString())) {
+                    if (validPrincipals.put(entry.hash(), entry.toPrincipal()) != null) {
+                        invalidWords.add(entry.hash());
+                    }
+                }
+            } catch (IllegalArgumentException _) {
+                if (invalidText.endsWith(line)) {
+                    // A truncated copy has not removed the lines that it lacks.
+                    return;
+                }
+                invalidWords.addAll(List.of(line.strip().split("\\s+", -1)));
+            }
+        }
+        Map<String, Principal> remaining = new HashMap<>();
+        principalsByHash.forEach((hash, principal) -> {
+            Principal latest = invalidWords.contains(hash) || invalidWords.contains(principal.name())
+                    ? principal
+                    : validPrincipals.get(hash);
+            if (latest != null) {
+                remaining.put(hash, latest);
+            }
+        });
+        if (!remaining.isEmpty() && !remaining.equals(principalsByHash)) {
+            setPrincipals(remaining);
+            adoptedText = null;
+        }
+    }
+
+    private void setPrincipals(Map<String, Principal> latest) {
         recordMissing("credential_removed", principalsByHash, latest);
         recordMissing("credential_loaded", latest, principalsByHash);
         principalsByHash = Map.copyOf(latest);
         latest.forEach((hash, principal) -> namesByHash.put(hash, principal.name()));
         digest = computeDigest(latest);
-        adoptedText = text;
         LOGGER.info("using {} credentials from {}", latest.size(), file);
     }
 

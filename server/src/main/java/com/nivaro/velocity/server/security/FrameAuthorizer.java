@@ -97,6 +97,9 @@ public final class FrameAuthorizer {
                 }
             } else if (access == Access.ERASE_IN_STREAM) {
                 authorizeErasure(type, partition, reader);
+            } else if (type == FrameType.REPORT_LOST_POSITION && access.isGrantedBy(combinedRoleMask)) {
+                // It can stop the decisions of the partition.
+                security.recordAdminAction(caller, describeOperation(type), describeAction(type, partition, reader));
             } else if (access.isGrantedBy(access.isPerStream() ? wildcardRoleMask : combinedRoleMask)) {
                 if (!isMark && !mayLackFeatureRole) {
                     unconditionalTypes.add(type);

@@ -59,6 +59,27 @@ class AuditLogTest {
     }
 
     @Test
+    void keepsTheActionsOfOthersAndBoundsThoseOfAFlood() throws IOException {
+        Path file = directory.resolve("audit.jsonl");
+        AuditLog audit = new AuditLog(file, 1, AuditLog.DEFAULT_MAX_FILE_BYTES);
+
+        for (int flushCount = 0; flushCount < 3; flushCount++) {
+            for (int index = 0; index < 20_000; index++) {
+                audit.recordAction(new AuditRecord(Instant.now(), "admin_action", "noisy", null, "binary:ERASE", ""));
+            }
+            audit.recordAction(new AuditRecord(Instant.now(), "admin_action", "quiet", null, "binary:ERASE", ""));
+            audit.recordAction(new AuditRecord(Instant.now(), "admin_action", "noisy", null, "binary:CHECKPOINT", ""));
+            audit.flushRecords();
+        }
+
+        List<String> lines = Files.readAllLines(file);
+        assertThat(lines).filteredOn(line -> line.contains("quiet")).hasSize(3);
+        assertThat(lines).filteredOn(line -> line.contains("CHECKPOINT")).hasSize(3);
+        assertThat(lines).hasSize(AuditLog.MAX_ACTION_BURST + 2 * AuditLog.SUSTAINED_ACTIONS_PER_FLUSH + 9);
+        assertThat(lines.getLast()).contains("actions_dropped", "noisy", "binary:ERASE", "count=19990");
+    }
+
+    @Test
     void startsANewLineAfterAPartialWrite() throws IOException {
         Path file = directory.resolve("audit.jsonl");
         AuditLog audit = new AuditLog(file, 1, AuditLog.DEFAULT_MAX_FILE_BYTES);

@@ -9,6 +9,8 @@ import com.nivaro.velocity.server.config.ConfigException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +63,40 @@ class CredentialStoreTest {
         assertThat(store.findPrincipal(HASH)).isNotNull();
         store.reloadFile();
         assertThat(store.findPrincipal(HASH)).isNull();
+    }
+
+    @Test
+    void appliesTheRevocationsOfAFileWithAMistakeInAnotherLine() throws IOException {
+        List<String> hashes = Stream.generate(
+                        () -> Credential.computeHash(Credential.generate().getSecret()))
+                .limit(3)
+                .toList();
+        String validText =
+                "web HASH *=read\nformer %s *=read\nscorer %s *=admin\n".formatted(hashes.get(0), hashes.get(1));
+        CredentialStore store = openStore(validText);
+
+        writeFile("web mistyped *=read\n# former %s *=read\nscorer %s *=read\nadded %s *=read\n"
+                .formatted(hashes.toArray()));
+        store.reloadFile();
+        store.reloadFile();
+
+        assertThat(store.findPrincipal(HASH)).isNotNull();
+        assertThat(store.findPrincipal(hashes.get(0))).isNull();
+        assertThat(store.findPrincipal(hashes.get(1)).isAllowed(Access.ADMINISTER_CLUSTER, "a"))
+                .isFalse();
+        assertThat(store.findPrincipal(hashes.get(2))).isNull();
+
+        writeFile(validText);
+        store.reloadFile();
+        store.reloadFile();
+        assertThat(store.findPrincipal(hashes.get(0))).isNotNull();
+
+        for (String text : List.of("the content of another file\n", "web HASH *=read\nformer sha256:0")) {
+            writeFile(text);
+            store.reloadFile();
+            store.reloadFile();
+            assertThat(store.findPrincipal(hashes.get(1))).isNotNull();
+        }
     }
 
     private CredentialStore openStore(String text) throws IOException {
