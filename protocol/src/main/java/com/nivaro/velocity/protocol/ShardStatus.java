@@ -21,6 +21,9 @@ public record ShardStatus(List<Replica> replicas, Map<String, Long> counters) {
     /** The counter of the erased keys that a node's files may still have, once per replica. Absent if there are none. */
     public static final String UNPURGED_ERASURE_COUNT = "unpurged_erasure_count";
 
+    /** The counter of a node whose log may still have the entries of a replica that has left it. It is absent if 0. */
+    public static final String HAS_UNPURGED_LOG = "has_unpurged_log";
+
     /** The counter of a node's owned partitions with a tombstone that another partition may still lack. It is absent if 0. */
     public static final String UNFINISHED_ERASURE_COUNT = "unfinished_erasure_partition_count";
 

@@ -3,8 +3,8 @@ package com.nivaro.velocity.server;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides when a node purges its log without knowing of an erasure. The log has the entries of replicas that have left the
- * node, and the deltas of other nodes' partitions, whose keys can be erased elsewhere. Not thread-safe.
+ * Decides when a node purges its log without knowing of an erasure. The log has the deltas of other nodes' partitions,
+ * whose keys can be erased elsewhere. Not thread-safe.
  */
 final class LogPurgeSchedule {
     static final long INTERVAL_NANOS = TimeUnit.DAYS.toNanos(1);
@@ -15,15 +15,11 @@ final class LogPurgeSchedule {
     private long dueNanos;
     private long lastWrittenBytes;
 
-    /** An earlier process may have deleted a replica. */
+    /** An earlier process may have deleted a replica without a {@link DeletedReplicaPurge}. */
     private boolean hasDeletedReplica = true;
 
     LogPurgeSchedule(long startNanos) {
         dueNanos = startNanos + INTERVAL_NANOS / 2;
-    }
-
-    void recordDeletion() {
-        hasDeletedReplica = true;
     }
 
     /** Returns true at most once per interval. {@code writtenBytes} counts from the start. */

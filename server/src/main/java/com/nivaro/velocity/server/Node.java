@@ -271,9 +271,13 @@ public final class Node implements AutoCloseable {
         GivenUpReplicas givenUp = new GivenUpReplicas(directory.getGivenUpDirectory());
         repeatTask(scheduler, givenUp::updateSavedCount, SLOW_TASK_INTERVAL);
         monitor.addCounterSource(givenUp::addCounters);
+        var deletedReplicaPurge =
+                new DeletedReplicaPurge(directory.getUnpurgedLogFile(), log::beginPurge, MonotonicClock.nanoTime());
+        monitor.addCounterSource(deletedReplicaPurge::addCounters);
         ReplicaManager replicas = register(new ReplicaManager(
                 context,
-                new ReplicaManager.Storage(storage, checkpoints, log, threads, transfers, backups, givenUp),
+                new ReplicaManager.Storage(
+                        storage, checkpoints, log, threads, transfers, backups, givenUp, deletedReplicaPurge),
                 shards));
         replicas.buildShards();
         register(metadata).startThread(snapshot, layout -> {

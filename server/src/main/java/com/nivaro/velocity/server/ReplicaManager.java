@@ -48,7 +48,8 @@ final class ReplicaManager implements AutoCloseable {
             StorageThreads threads,
             CheckpointTransfers transfers,
             BackupServer backups,
-            GivenUpReplicas givenUp) {}
+            GivenUpReplicas givenUp,
+            DeletedReplicaPurge deletedReplicaPurge) {}
 
     private final NodeConfig config;
     private final NodeSecurity security;
@@ -121,6 +122,11 @@ final class ReplicaManager implements AutoCloseable {
 
     private void updateReplicas() {
         stoppedPartitions.removeIf(this::tryDeleteFiles);
+        try {
+            storage.deletedReplicaPurge.advancePurge(MonotonicClock.nanoTime());
+        } catch (IOException failure) {
+            LOGGER.warn("cannot record the purge of the log; retrying: {}", failure.toString());
+        }
         if (logPurges.tryStartPurge(
                 MonotonicClock.nanoTime(), storage.log.getWrittenBytes(), storage.log.getSizeLimitBytes())) {
             storage.log.beginPurge();
@@ -167,12 +173,13 @@ final class ReplicaManager implements AutoCloseable {
     private boolean tryDeleteFiles(int partition) {
         try {
             storage.stores.deletePartition(partition);
+            // It follows the deletion, which can free the space for its file.
+            storage.deletedReplicaPurge.recordDeletion(MonotonicClock.nanoTime());
         } catch (IOException failure) {
             LOGGER.warn("cannot delete the files of partition {}; retrying: {}", partition, failure.toString());
             return false;
         }
         LOGGER.info("node {} has deleted its replica of partition {}", config.nodeId(), partition);
-        logPurges.recordDeletion();
         shardsByPartition.remove(partition);
         deletingPartitions.remove(partition);
         return true;

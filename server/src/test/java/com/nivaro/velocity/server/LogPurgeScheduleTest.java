@@ -11,13 +11,10 @@ final class LogPurgeScheduleTest {
     private final LogPurgeSchedule schedule = new LogPurgeSchedule(0);
 
     @Test
-    void purgesABusyLogOnlyAfterAStartOrADeletion() {
+    void purgesABusyLogOnlyAfterAStart() {
         assertThat(schedule.tryStartPurge(DAY / 2 - 1, 1000, LIMIT_BYTES)).isFalse();
         assertThat(schedule.tryStartPurge(DAY, 1000, LIMIT_BYTES)).isTrue();
         assertThat(schedule.tryStartPurge(2 * DAY, 2000, LIMIT_BYTES)).isFalse();
-        schedule.recordDeletion();
-        assertThat(schedule.tryStartPurge(3 * DAY - 1, 3000, LIMIT_BYTES)).isFalse();
-        assertThat(schedule.tryStartPurge(3 * DAY, 3000, LIMIT_BYTES)).isTrue();
     }
 
     @Test

@@ -91,6 +91,11 @@ public record NodeConditions(int nodeId, Map<String, Long> counters) {
             notes.add("node %s has yet to remove %s erased key(s) from the files of its replicas"
                     .formatted(nodeId, erasureCount));
         }
+        if (getCounter(ShardStatus.HAS_UNPURGED_LOG) > 0) {
+            notes.add(
+                    "node %s has yet to remove from its log the replicas that have left it, with any key that is erased since"
+                            .formatted(nodeId));
+        }
         return notes;
     }
 

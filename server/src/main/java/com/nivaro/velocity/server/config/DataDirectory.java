@@ -73,6 +73,10 @@ public final class DataDirectory implements AutoCloseable {
         return dataDirectory.resolve("metadata");
     }
 
+    public Path getUnpurgedLogFile() {
+        return getProbeFile().resolveSibling("unpurged-log");
+    }
+
     public Path getProbeFile() {
         return path.resolve("probe");
     }
