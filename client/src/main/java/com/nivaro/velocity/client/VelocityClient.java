@@ -8,12 +8,14 @@ import com.nivaro.velocity.client.internal.call.CallExecutor;
 import com.nivaro.velocity.client.internal.call.Submitter;
 import com.nivaro.velocity.client.internal.codec.ClusterMetadata;
 import com.nivaro.velocity.client.internal.routing.ClientOptions;
+import com.nivaro.velocity.client.internal.routing.PositionCheck;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.LossCommand;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.PositionStatus;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.SchemaProgress;
 import com.nivaro.velocity.protocol.Token;
@@ -354,6 +356,15 @@ public final class VelocityClient implements AutoCloseable {
     /** Reads a page of the log of the replica on {@code nodeId}, for {@code velocity backup --follow}. */
     public CompletableFuture<LogPage> readLogAsync(int partition, int nodeId, LogRequest request, Duration timeout) {
         return calls.startCall("read_log", timeout, call -> BackupCalls.readLog(call, partition, nodeId, request));
+    }
+
+    /** Returns whether {@code partition} has kept {@code offset}, and stops its decisions if that is lost, for {@code velocity backup --follow}. */
+    public CompletableFuture<PositionStatus> checkArchivedOffsetAsync(int partition, long offset, Duration timeout) {
+        return calls.startCall(
+                "check_archived_offset",
+                timeout,
+                call -> PositionCheck.checkOffset(submitter::submit, partition, offset, true, call.deadlineNanos())
+                        .thenApply(PositionCheck::status));
     }
 
     /** Logs the progress of the archive in {@code partition}, for {@code velocity backup --follow}. */

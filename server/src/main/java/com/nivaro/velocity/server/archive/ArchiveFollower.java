@@ -174,7 +174,7 @@ public final class ArchiveFollower {
         boolean isCopy = new TargetProof(target.getStore()).isCopy();
         ArchiveHeader claim = log.claimLog(
                 seen, newest -> ArchiveClaims.createFollowerClaim(newest, isCopy, start.cluster(), start.positions()));
-        writer.continueAfter(claim);
+        reader.adoptWitnessedOffsets(writer.continueAfter(claim));
         isExpectedByAll = start.cluster().isExpectedByAll();
         Entries entries = (Entries) claim.body();
         Base base = entries.base();
@@ -299,6 +299,7 @@ public final class ArchiveFollower {
         ArchiveHeader header =
                 newest.createNext(new Entries(last.clusterId(), last.resumesDecisions(), ends, base, cut));
         List<LogSection> sections = reader.takeSections();
+        String witnessedOffsets = reader.formatWitnessedOffsets();
         boolean reportsToAll = isReportDue();
         lastReportNanos = reportsToAll ? MonotonicClock.nanoTime() : lastReportNanos;
         List<LogPage.Replica> replicas = reached == null ? null : reached.replicas;
@@ -307,7 +308,7 @@ public final class ArchiveFollower {
                 sections.stream().mapToLong(section -> section.entries().length).sum(),
                 cut != null && pendingCuts.isEmpty(),
                 writerThread.submit(() -> {
-                    writer.appendObject(header, sections);
+                    writer.appendObject(header, sections, witnessedOffsets);
                     reportObject(header, replicas, reportsToAll);
                     return header;
                 }));

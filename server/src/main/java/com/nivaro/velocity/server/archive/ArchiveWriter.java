@@ -35,6 +35,7 @@ final class ArchiveWriter {
     private final FailureHandler failureHandler;
     private final Consumer<String> progressListener;
     private String markerId = "";
+    private String previousAnnotation = "";
     private String handledTakeoverVersion = "";
     private String takeoverVersion = "";
 
@@ -51,19 +52,23 @@ final class ArchiveWriter {
         takeover = new TakeoverRequest(log.store());
     }
 
-    void continueAfter(ArchiveHeader claim) throws InterruptedException {
+    /** Returns the annotation of the previous writer's last cut. */
+    String continueAfter(ArchiveHeader claim) throws InterruptedException {
         runSteps(
                 () -> markerId = proof.adoptTarget(),
                 () -> handledTakeoverVersion = takeover.readVersion(),
-                () -> nextSlot = log.replaceUnusedNonce(claim));
+                () -> previousAnnotation = proof.readAnnotation());
+        runSteps(() -> nextSlot = log.replaceUnusedNonce(claim, previousAnnotation));
+        return previousAnnotation;
     }
 
     /**
      * Returns once the object is stored, and no earlier cut can be proven if it has one. Only then may that be reported.
      *
+     * @param annotation is kept for the next writer if the object has a cut
      * @throws IllegalStateException if the archive has another writer, or other files
      */
-    void appendObject(ArchiveHeader header, List<LogSection> sections) throws InterruptedException {
+    void appendObject(ArchiveHeader header, List<LogSection> sections, String annotation) throws InterruptedException {
         boolean hasCut = header.latestCut().sequence() == header.sequence();
         runSteps(
                 () -> takeoverVersion = takeover.readVersion(),
@@ -75,7 +80,7 @@ final class ArchiveWriter {
         runSteps(() -> requireAppend(header.withWriterId(nextToken), sections));
         if (hasCut) {
             nextSlot = 1 - nextSlot;
-            runSteps(() -> proof.replaceNonce(nextSlot, header.sequence()), this::requireAdoptedFiles);
+            runSteps(() -> proof.replaceNonce(nextSlot, header.sequence(), annotation), this::requireAdoptedFiles);
         }
     }
 

@@ -1,8 +1,11 @@
 package com.nivaro.velocity.server.archive;
 
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.MonotonicClock;
+import com.nivaro.velocity.protocol.PositionStatus;
 import com.nivaro.velocity.protocol.frame.ArchiveReport;
 import com.nivaro.velocity.protocol.frame.LogPage;
+import com.nivaro.velocity.protocol.frame.LogRequest;
 import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.storage.archive.ArchiveClaims;
 import com.nivaro.velocity.storage.archive.LogSection;
@@ -12,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Sends the requests of an archive to all partitions at once. */
@@ -21,6 +25,22 @@ final class ClusterReader {
     /** What the partitions have logged about their archive, and their applied positions. */
     record Start(ArchiveClaims.Cluster cluster, List<LogPosition> positions) {}
 
+    private record ClientReplicas(VelocityClient client, int partition) implements PartitionReader.Replicas {
+        @Override
+        public LogPage readLog(int zoneIndex, LogRequest request, Duration timeout) {
+            int nodeId =
+                    client.getLayout().getReplicas(partition).get(zoneIndex).id();
+            return joinAll(List.of(client.readLogAsync(partition, nodeId, request, timeout)))
+                    .getFirst();
+        }
+
+        @Override
+        public PositionStatus checkOffset(long offset, Duration timeout) {
+            return joinAll(List.of(client.checkArchivedOffsetAsync(partition, offset, timeout)))
+                    .getFirst();
+        }
+    }
+
     private final VelocityClient client;
     private final List<PartitionReader> readers;
 
@@ -28,7 +48,11 @@ final class ClusterReader {
         this.client = client;
         int partitionCount = client.getLayout().getPartitionCount();
         readers = IntStream.range(0, partitionCount)
-                .mapToObj(partition -> new PartitionReader(client, partition, maxBufferedBytes / partitionCount))
+                .mapToObj(partition -> new PartitionReader(
+                        new ClientReplicas(client, partition),
+                        MonotonicClock::nanoTime,
+                        partition,
+                        maxBufferedBytes / partitionCount))
                 .toList();
     }
 
@@ -63,6 +87,24 @@ final class ClusterReader {
 
     List<LogPosition> listEnds() {
         return readers.stream().map(PartitionReader::getEnd).toList();
+    }
+
+    /** Returns the offsets that the partitions must still have, with the cluster's id. */
+    String formatWitnessedOffsets() {
+        return readers.stream()
+                .map(reader -> Long.toString(reader.getWitnessedOffset()))
+                .collect(Collectors.joining(",", client.getLayout().getClusterId() + ",", ""));
+    }
+
+    /** Takes the result of an earlier follower's {@link #formatWitnessedOffsets}. It ignores any other text, and that of another cluster. */
+    void adoptWitnessedOffsets(String text) {
+        List<String> parts = List.of(text.split(",", -1));
+        if (parts.size() == readers.size() + 1
+                && parts.getFirst().equals(client.getLayout().getClusterId().toString())) {
+            IntStream.range(0, readers.size())
+                    .forEach(partition ->
+                            readers.get(partition).setWitnessedOffset(Long.parseLong(parts.get(partition + 1))));
+        }
     }
 
     boolean isFull() {

@@ -1,10 +1,8 @@
 package com.nivaro.velocity.server.archive;
 
-import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.MonotonicClock;
-import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.PositionStatus;
 import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.frame.LogPage;
@@ -14,7 +12,7 @@ import com.nivaro.velocity.storage.archive.LogSection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletionException;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one partition's log from any of its replicas, and holds the entries until they are archived. One thread uses it at a time. */
@@ -29,6 +27,9 @@ final class PartitionReader {
 
     private static final long NO_INDEX = -1;
 
+    /** A restart skips a random number of offsets, so two histories are further apart than this, and two pages of one rarely are. */
+    private static final long MAX_UNCHECKED_OFFSET_STEP = 1L << 18;
+
     /** No replica can continue the entries that have been read. */
     static final class GapException extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -38,7 +39,16 @@ final class PartitionReader {
         }
     }
 
-    private final VelocityClient client;
+    /** The replicas of the partition. Each call throws {@link VelocityException} if it gets no answer. */
+    interface Replicas {
+        LogPage readLog(int zoneIndex, LogRequest request, Duration timeout);
+
+        /** A lost offset also stops the partition's decisions. */
+        PositionStatus checkOffset(long offset, Duration timeout);
+    }
+
+    private final Replicas replicas;
+    private final LongSupplier nanoClock;
     private final int partition;
     private final long maxBufferedBytes;
     private List<LogSection> sections = new ArrayList<>();
@@ -52,8 +62,20 @@ final class PartitionReader {
 
     private long missingSinceNanos;
 
-    PartitionReader(VelocityClient client, int partition, long maxBufferedBytes) {
-        this.client = client;
+    /** The highest offset that a replica has shown, or 0. Indexes and epochs repeat after a rollback of disks, but offsets do not. */
+    private long seenOffset;
+
+    private boolean needsOffsetCheck;
+
+    /** A seen offset whose loss no operator has accepted yet, or 0. */
+    private long lostOffset;
+
+    /** Is thrown until the next restart, because the failure of another partition can hide it. */
+    private @Nullable GapException lossOfOffset;
+
+    PartitionReader(Replicas replicas, LongSupplier nanoClock, int partition, long maxBufferedBytes) {
+        this.replicas = replicas;
+        this.nanoClock = nanoClock;
         this.partition = partition;
         this.maxBufferedBytes = maxBufferedBytes;
         zoneIndex = partition % ClusterLayout.ZONE_COUNT;
@@ -71,6 +93,17 @@ final class PartitionReader {
     void restartAt(LogPosition position) {
         takeSections();
         end = position;
+        lossOfOffset = null;
+    }
+
+    /** Returns the offset that the next follower must check. */
+    long getWitnessedOffset() {
+        return lostOffset > 0 ? lostOffset : seenOffset;
+    }
+
+    void setWitnessedOffset(long offset) {
+        seenOffset = offset;
+        needsOffsetCheck = true;
     }
 
     List<LogSection> takeSections() {
@@ -87,20 +120,36 @@ final class PartitionReader {
 
     /**
      * Returns a replica's state after a freshness round. The entries are read through its applied index, unless the buffer fills first.
+     * Its offset is 0 while a loss is not accepted, because a decision that waits for the archive may repeat a lost one.
      *
      * @throws VelocityException if no replica answers
      */
     LogPage.Replica readBarrier() {
-        return readFromAnyReplica(false).replica();
+        if (lossOfOffset != null) {
+            throw lossOfOffset;
+        }
+        LogPage.Replica replica = readFromAnyReplica(false).replica();
+        if (lostOffset > 0 && replicas.checkOffset(lostOffset, computeTimeout()) != PositionStatus.LOST) {
+            lostOffset = 0;
+        }
+        return lostOffset == 0
+                ? replica
+                : new LogPage.Replica(
+                        replica.appliedIndex(),
+                        0,
+                        replica.timeMillis(),
+                        replica.schemaRevision(),
+                        replica.archiveId(),
+                        replica.restoredFence(),
+                        false);
     }
 
     private LogPage readFromAnyReplica(boolean isStart) {
         VelocityException failure = new VelocityException(ErrorCode.NO_QUORUM, "no replica has the next entry");
         int missingCount = 0;
         for (int count = 0; count < ClusterLayout.ZONE_COUNT; count++) {
-            NodeAddress node = client.getLayout().getReplicas(partition).get(zoneIndex);
             try {
-                LogPage page = isStart ? requestPage(node, LogRequest.START) : readPages(node);
+                LogPage page = isStart ? requestPage(LogRequest.START) : readPages();
                 if (page != null) {
                     failureCount = 0;
                     missingAfterIndex = NO_INDEX;
@@ -109,6 +158,7 @@ final class PartitionReader {
                 missingCount++;
             } catch (VelocityException refusal) {
                 failure = refusal;
+                needsOffsetCheck = true;
             }
             zoneIndex = (zoneIndex + 1) % ClusterLayout.ZONE_COUNT;
         }
@@ -127,22 +177,19 @@ final class PartitionReader {
     private boolean hasLastReplicaTimedOut() {
         if (missingAfterIndex != end.index()) {
             missingAfterIndex = end.index();
-            missingSinceNanos = MonotonicClock.nanoTime();
+            missingSinceNanos = nanoClock.getAsLong();
         }
         return failureCount >= MAX_TIMEOUT_EXPONENT
-                && MonotonicClock.nanoTime() - missingSinceNanos >= LAST_REPLICA_TIMEOUT.toNanos();
+                && nanoClock.getAsLong() - missingSinceNanos >= LAST_REPLICA_TIMEOUT.toNanos();
     }
 
     /** Returns the first page, or null if the replica lacks an entry. */
-    private @Nullable LogPage readPages(NodeAddress node) {
+    private @Nullable LogPage readPages() {
         LogPage first = null;
         do {
-            LogPage page = requestPage(
-                    node,
-                    new LogRequest(
-                            first == null ? LogRequest.Mode.BARRIER : LogRequest.Mode.CONTINUE,
-                            end.index(),
-                            end.epoch()));
+            LogPage page = requestPage(new LogRequest(
+                    first == null ? LogRequest.Mode.BARRIER : LogRequest.Mode.CONTINUE, end.index(), end.epoch()));
+            requireSeenOffset(page.replica().appliedOffset());
             if (page.status() == LogPage.Status.MISSING) {
                 return null;
             }
@@ -162,12 +209,35 @@ final class PartitionReader {
         return first;
     }
 
-    private LogPage requestPage(NodeAddress node, LogRequest request) {
-        Duration timeout = MIN_TIMEOUT.multipliedBy(1L << Math.min(failureCount, MAX_TIMEOUT_EXPONENT));
-        try {
-            return client.readLogAsync(partition, node.id(), request, timeout).join();
-        } catch (CompletionException failure) {
-            throw failure.getCause() instanceof VelocityException refusal ? refusal : failure;
+    /** Throws unless the history that has reached {@code offset} contains everything that was seen before. */
+    private void requireSeenOffset(long offset) {
+        long previousOffset = seenOffset;
+        boolean isContinuous =
+                !needsOffsetCheck && offset >= previousOffset && offset - previousOffset < MAX_UNCHECKED_OFFSET_STEP;
+        PositionStatus status = previousOffset == 0 || isContinuous
+                ? PositionStatus.KEPT
+                : replicas.checkOffset(previousOffset, computeTimeout());
+        needsOffsetCheck = false;
+        seenOffset = status == PositionStatus.KEPT ? Math.max(previousOffset, offset) : offset;
+        if (status == PositionStatus.LOST) {
+            lostOffset = previousOffset;
         }
+        if (status != PositionStatus.KEPT) {
+            lossOfOffset = new GapException("partition=%s has lost data%s"
+                    .formatted(
+                            partition,
+                            status == PositionStatus.LOST
+                                    ? ", as after a rollback of disks, and refuses decisions until `velocity restore accept`"
+                                    : ""));
+            throw lossOfOffset;
+        }
+    }
+
+    private LogPage requestPage(LogRequest request) {
+        return replicas.readLog(zoneIndex, request, computeTimeout());
+    }
+
+    private Duration computeTimeout() {
+        return MIN_TIMEOUT.multipliedBy(1L << Math.min(failureCount, MAX_TIMEOUT_EXPONENT));
     }
 }

@@ -110,7 +110,7 @@ public record RestoreSelection(
         ArchiveHeader fence = log.claimLog(seen, rule);
         if (seen == null || seen.sequence() != fence.sequence()) {
             // The restored feed shows the whole cut, even if its follower was killed before it could report that.
-            var _ = log.replaceUnusedNonce(fence);
+            var _ = log.replaceUnusedNonce(fence, "");
         }
         var proof = new TargetProof(log.store());
         if (proof.isCopy()) {

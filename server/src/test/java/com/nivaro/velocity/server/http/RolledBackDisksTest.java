@@ -28,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Nodes 1 and 2 return from snapshots that node 3 cannot tell from current disks. Only callers have seen later writes. */
 @Tag("extended")
-class RolledBackDisksTest {
+public class RolledBackDisksTest {
     private static final String STREAM = "transactions";
     private static final List<Integer> MAJORITY = List.of(1, 2);
     private static final ReadOptions STALE = ReadOptions.DEFAULTS.withMaxStaleness(Duration.ofMinutes(1));
@@ -209,7 +209,7 @@ class RolledBackDisksTest {
     }
 
     /** Keeps the inodes and creation times of {@code target}, as a block-level snapshot does. */
-    static void copyInPlace(Path source, Path target) throws IOException {
+    public static void copyInPlace(Path source, Path target) throws IOException {
         Files.createDirectories(target);
         try (Stream<Path> paths = Files.walk(target)) {
             for (Path path : paths.toList().reversed()) {

@@ -144,9 +144,9 @@ public record ArchiveLog(ObjectStore store) {
     }
 
     /** Replaces a nonce that does not prove the latest cut of {@code claim}, and so may prove the one before. Returns its slot. */
-    public int replaceUnusedNonce(ArchiveHeader claim) throws IOException {
+    public int replaceUnusedNonce(ArchiveHeader claim, String annotation) throws IOException {
         int slot = findProofSlot(claim) == 0 ? 1 : 0;
-        new TargetProof(store).replaceNonce(slot, claim.sequence());
+        new TargetProof(store).replaceNonce(slot, claim.sequence(), annotation);
         return slot;
     }
 

@@ -9,10 +9,14 @@ import com.nivaro.velocity.storage.backup.ParallelTasks;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +34,8 @@ public record TargetProof(ObjectStore store) {
     private static final String MARKER_ID_NAME = "follower/marker-id";
 
     private static final List<String> NONCE_NAMES = List.of("follower/nonce-0", "follower/nonce-1");
+
+    private record Nonce(long sequence, String annotation) {}
 
     /** Returns the slot whose nonce has {@code token}, or {@link #NO_SLOT}. */
     int findSlot(long token) throws IOException {
@@ -57,24 +63,34 @@ public record TargetProof(ObjectStore store) {
         return nonce == null ? UUID.randomUUID().getLeastSignificantBits() : computeToken(markerId, nonce);
     }
 
-    /** Invalidates the token of {@code slot} for ever. The log has an object with {@code sequence}. */
-    public void replaceNonce(int slot, long sequence) throws IOException {
-        writeText(NONCE_NAMES.get(slot), sequence + " " + UUID.randomUUID());
+    /**
+     * Invalidates the token of {@code slot} for ever.
+     *
+     * @param sequence that of an object of the log
+     * @param annotation for {@link #readAnnotation}, without spaces
+     */
+    public void replaceNonce(int slot, long sequence, String annotation) throws IOException {
+        String text = sequence + " " + UUID.randomUUID() + " " + annotation;
+        writeText(NONCE_NAMES.get(slot), text + " " + computeChecksum(text));
     }
 
     /** Leaves no cut provable, even if the log loses its objects from {@code sequence}. */
     public void replaceAllNonces(long sequence) throws IOException {
         for (int slot = 0; slot < NONCE_NAMES.size(); slot++) {
-            replaceNonce(slot, sequence);
+            replaceNonce(slot, sequence, "");
         }
     }
 
     /** Returns a sequence number that is normally near the end of the log, or 1. */
     long readSequenceHint() throws IOException {
-        String nonce = findText(NONCE_NAMES.getFirst());
-        return nonce != null && nonce.matches("[1-9][0-9]{0,15} .*")
-                ? Long.parseLong(nonce.substring(0, nonce.indexOf(' ')))
-                : 1;
+        return readNonce(NONCE_NAMES.getFirst()).sequence;
+    }
+
+    /** Returns that of the newest intact nonce, or an empty text. */
+    public String readAnnotation() throws IOException {
+        List<Nonce> nonces = new CopyOnWriteArrayList<>();
+        ParallelTasks.runForEach(NONCE_NAMES, NONCE_NAMES.size(), name -> nonces.add(readNonce(name)));
+        return Collections.max(nonces, Comparator.comparingLong(Nonce::sequence)).annotation;
     }
 
     /** Returns whether a writer has adopted other files than these. No writer has adopted an archive of release 0.4.0. */
@@ -106,6 +122,20 @@ public record TargetProof(ObjectStore store) {
     private static long computeToken(String markerId, ObjectStore.Identity nonce) {
         String text = String.join("\n", markerId, nonce.fileId(), nonce.versionId());
         return LittleEndian.getLong(Hashes.computeSha256(text.getBytes(UTF_8)), 0);
+    }
+
+    private static String computeChecksum(String text) {
+        byte[] bytes = text.getBytes(UTF_8);
+        return Integer.toHexString(Hashes.computeCrc32c(bytes, bytes.length));
+    }
+
+    /** One that is absent or damaged counts as that of the first object. */
+    private Nonce readNonce(String name) throws IOException {
+        List<String> parts =
+                List.of(Objects.requireNonNullElse(findText(name), "").split(" ", -1));
+        return parts.size() == 4 && parts.getLast().equals(computeChecksum(String.join(" ", parts.subList(0, 3))))
+                ? new Nonce(Long.parseLong(parts.getFirst()), parts.get(2))
+                : new Nonce(1, "");
     }
 
     private void writeText(String name, String text) throws IOException {

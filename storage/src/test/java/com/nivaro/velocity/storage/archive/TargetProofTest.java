@@ -32,12 +32,12 @@ final class TargetProofTest {
 
     @Test
     void provesATokenUntilItsNonceIsReplacedAlsoUnderAnotherPath() throws IOException {
-        proof.replaceNonce(0, 2);
+        proof.replaceNonce(0, 2, "");
         var renamed = new TargetProof(new DirectoryStore(Files.move(original, directory.resolve("renamed"))));
         assertThat(renamed.findSlot(token)).isEqualTo(1);
         assertThat(renamed.isCopy()).isFalse();
 
-        renamed.replaceNonce(1, 3);
+        renamed.replaceNonce(1, 3, "");
         assertThat(renamed.findSlot(token)).isEqualTo(TargetProof.NO_SLOT);
     }
 
@@ -60,9 +60,22 @@ final class TargetProofTest {
     @Test
     void provesNothingWithANonceThatIsCopiedBack() throws IOException {
         Path copy = copyFiles(original, directory.resolve("copy"));
-        proof.replaceNonce(1, 2);
+        proof.replaceNonce(1, 2, "");
         Files.write(original.resolve("follower/nonce-1"), Files.readAllBytes(copy.resolve("follower/nonce-1")));
         assertThat(proof.findSlot(token)).isEqualTo(TargetProof.NO_SLOT);
+    }
+
+    @Test
+    void readsTheAnnotationOfTheNewestIntactNonce() throws IOException {
+        proof.replaceNonce(1, 2, "older");
+        proof.replaceNonce(0, 3, "newer");
+        assertThat(proof.readAnnotation()).isEqualTo("newer");
+        assertThat(proof.readSequenceHint()).isEqualTo(3);
+
+        Path nonce = original.resolve("follower/nonce-0");
+        Files.writeString(nonce, Files.readString(nonce).replace("newer", "never"));
+        assertThat(proof.readAnnotation()).isEqualTo("older");
+        assertThat(proof.readSequenceHint()).isEqualTo(1);
     }
 
     private static Path copyFiles(Path source, Path destination) throws IOException {
