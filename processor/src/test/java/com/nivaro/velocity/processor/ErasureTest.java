@@ -185,6 +185,7 @@ class ErasureTest {
         eraseCard();
 
         assertThat(readErasedKeys(index, outcome)).containsExactly(createIdempotencyKey(ERASED_CARD));
+        assertThat(readErasedKeys(index, purged)).containsExactly(createIdempotencyKey(ERASED_CARD));
         assertThat(readErasedKeys(index, purgedByFormerRelease)).containsExactly("");
     }
 

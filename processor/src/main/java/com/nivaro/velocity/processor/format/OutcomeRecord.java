@@ -1,6 +1,7 @@
 package com.nivaro.velocity.processor.format;
 
 import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -15,7 +16,7 @@ public final class OutcomeRecord {
     private static final int VERSION = 2;
     private static final int VERSION_WITH_SENT_BODY = 3;
 
-    /** The {@link Tombstone} of the primary key follows. Versions 4 to 6 are those of {@link FeedRecord}. */
+    /** The {@link Tombstone} of the primary key follows, and after release 0.4.0 the {@code text} idempotency key. Versions 4 to 6 are those of {@link FeedRecord}. */
     private static final int ERASED_VERSION = 7;
 
     private OutcomeRecord() {}
@@ -23,12 +24,13 @@ public final class OutcomeRecord {
     /** Returns what remains of an outcome record after the erasure of its primary key. */
     public static byte[] encodeErasedValue(byte[] value) {
         DecisionBody body = getSentBody(value);
-        return Tombstone.create(body.streamId(), body.array(), body.keyOffset(), body.keyLength())
-                .write(new ByteWriter().writeByte(ERASED_VERSION))
-                .toByteArray();
+        ByteWriter erased = Tombstone.create(body.streamId(), body.array(), body.keyOffset(), body.keyLength())
+                .write(new ByteWriter().writeByte(ERASED_VERSION));
+        PackedText.write(erased, body.readIdempotencyKey());
+        return erased.toByteArray();
     }
 
-    /** Returns whether the value is one of {@link #encodeErasedValue}, which has only a stream and a tombstone. */
+    /** Returns whether the value is one of {@link #encodeErasedValue}, which has only a stream, a tombstone and the idempotency key. */
     public static boolean isErased(byte[] value) {
         return value.length > 0 && value[0] == ERASED_VERSION;
     }
