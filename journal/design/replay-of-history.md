@@ -11,7 +11,7 @@ Replay makes two promises: features as of just before each event, and the featur
 | Sort all rows by time, and replay once | Right for history. A live event from before the import would see history that its scorer did not see, and could get another outcome |
 | **Two passes** | One in the order of time writes only the history. One in the file's order writes only the rest. Both apply all rows |
 
-The pass by time runs first, because `--decision` must decide history at its own time, and the other pass needs those outcomes. It ends at the last displaced event. A scan of five columns decides whether it runs at all.
+The pass by time runs first, because `--decision` must decide history at its own time, and the other pass needs those outcomes. It ends at the last displaced event. A scan of seven columns decides whether it runs at all.
 Starting with the file's order and restarting at the first late event would save that scan, but one late event at the end would then triple the time.
 
 Rows that follow a later log time, as after a repair of the clocks, take the same pass. That also replaces the former rule for them, which raised their time to the highest so far and emptied their windows.
@@ -34,5 +34,13 @@ What remains: a recorded outcome that was logged within 5 minutes, and that its 
 | Adopt the first shown value | A replay that tests another default would silently use the old one |
 | **The export names the values that differ from its defaults, and replay adopts those that no row explains** | A complete export has no such column, and replays as before |
 
-If the first row that shows a value has also read and changed it, as with a counter, the value before it is unknown. Replay decides with the default, and adopts the shown result if it approves too. Otherwise it stops for a file with `--from`.
-Without `--from` it counts a changed outcome, because the file may well be complete and the rule changed.
+If a row has read and replaced a value, as with a counter, no row shows the value before it. That matters if rows can be missing since the key's last one: there is none, or it is a decision from before the file's first event.
+Such a row keeps its recorded outcome and state. The replay stops if it cannot give the row's event the recorded values.
+
+The first version decided such a row with the default, and only if the row showed another value for the first time. An independent test found a balance that expired events had spent after a top-up, a flag that the row had reset to its default, and a mutable value that was computed from the default.
+The price of the present rule is that a complete export of a stream with a retention looks the same, so a changed rule does not decide each key's first such row again. The command prints their number.
+
+## Reordered files
+
+A step back in log time looks like a repair of the clocks, so an export that was sorted by `time`, with the decisions first, replayed without its refunds. The same test found that. Offsets now tell the two apart.
+Refusing every offset that goes back would also refuse the joined exports of consecutive days, where a late event of one day follows the first rows of the next. There the time by which `--from` selects still rises, so only a step back in both is refused.

@@ -11,4 +11,6 @@ The export names the values that differ from its own defaults, because a replay 
 
 **Tests.** `ReplayHistoryTest.takesTheStateFromBeforeTheFileFromItsOutcomes`, `continuesACounterThatRowsOutsideTheFileHaveRaised`, and `ExportCommandTest.replaysAnExportWithTheStateFromBeforeItsStart`.
 
-**Cost.** Such an export has two more columns. One of release 0.4.0 lacks them, and must be repeated.
+An independent test of the first fix found three gaps, for which `ReplayHistoryTest` has `takesTheStateOfExpiredEventsThatFollowAnEarlierDecision`, `keepsTheOutcomeOfAGuardThatHasResetUnknownState` and `stopsIfAMutableValueDependsOnUnknownState`.
+
+**Cost.** Such an export has one more column. One of release 0.4.0 lacks it, and must be repeated.

@@ -13,4 +13,6 @@ An export's member in a later line of another JSON Lines file stops that import.
 
 **Tests.** `ExportCommandTest.importsNoRowOfAnExportThatItCannotKeep` and `ReplayInputTest.recognizesAnExportByItsColumns`.
 
-**Cost.** An export is read twice, and one from a pipe is stored in a private temporary directory meanwhile. A client does not know the default of a mutable number, so it takes 0 and `false` for it.
+**Cost.** An export is read twice, and one from a pipe is stored in a private temporary directory meanwhile. A caller without the role `read` cannot see the defaults of mutable numbers, so any such value refuses its file.
+
+**A wrong guess.** The first fix took 0 and `false` for those defaults. An independent test of it had a flag with the default `true` reset, and refunded a charge again.

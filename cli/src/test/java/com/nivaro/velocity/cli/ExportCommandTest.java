@@ -32,7 +32,7 @@ import tools.jackson.databind.json.JsonMapper;
 final class ExportCommandTest {
     private static final String STREAM_DEFINITION = """
                 fields: {card: string, amount: int, note: {type: string, optional: true}}
-                mutable_fields: {refunded: {type: int, default: 0}}
+                mutable_fields: {refunded: {type: int, default: 0}, is_open: {type: bool, default: true}}
                 primary_key: card
                 state: {limit: {type: int, default: 1000}}
                 aggregates: {card: {spend: {function: sum, field: amount, window: lifetime}}}
@@ -87,7 +87,7 @@ final class ExportCommandTest {
         client.append("refunded", createCharge("e1", "c", 300));
         client.decide("refunded", DecisionRequest.of("refund", "r1", "c").withEventId("e1"));
         client.append(
-                "labelled", createCharge("e1", "c", 300).with("refunded", 300).withMutableValues());
+                "labelled", createCharge("e1", "c", 300).with("is_open", false).withMutableValues());
 
         for (String format : List.of("csv", "jsonl")) {
             assertThat(importExport("guarded", format, "untouched").getError())

@@ -138,7 +138,7 @@ class ReplayHistoryTest {
                         1,
                         ",\"merchant\":\"m\",\"_decision\":\"authorize\",\"_outcome\":\"declined\",\"_reason\":\"blocked\""
                                 + formatState("blocked", true))
-                + formatEvent("e3", NOW, NOW, 900, APPROVED + ",\"_state__limit\":1000")
+                + formatEvent("e3", NOW, NOW, 900, APPROVED + ",\"_state__limit\":1000,\"_nondefault_state\":\"-\"")
                         .replace("\"c\"", "\"other\"");
 
         assertThat(replay(export, "").readColumns("_reason")).containsExactly("", "blocked", "");
@@ -165,6 +165,67 @@ class ReplayHistoryTest {
         assertThat(ReplayRun.replayText(directory, SCHEMA.replace("count < 3", "count > 0"), export, "")
                         .getRefusal())
                 .contains("line 3", "refund_count", "export without --from");
+    }
+
+    @Test
+    void takesTheStateOfExpiredEventsThatFollowAnEarlierDecision() throws IOException {
+        String schema = SCHEMA.replace(
+                "over_limit}\n", "over_limit}\n        update: {limit: \"state.limit - event.amount\"}\n");
+        String export =
+                ("{\"_kind\":\"decision\",\"card\":\"c\",\"_log_time\":%s,\"_decision\":\"set_limit\",\"_idempotency_key\":\"s\","
+                                        + "\"_outcome\":\"approved\",\"_params__set_limit__limit\":5000%s}\n")
+                                .formatted(NOW - DAY, formatState("limit", 5000))
+                        + formatEvent("e1", NOW, NOW, 50, APPROVED + formatState("limit", 50))
+                        + formatEvent(
+                                "e2",
+                                NOW,
+                                NOW,
+                                200,
+                                APPROVED.replace("approved", "declined") + formatState("limit", 50));
+
+        assertThat(ReplayRun.replayText(directory, schema, export, "").readColumns("_outcome"))
+                .containsExactly("approved", "declined");
+    }
+
+    @Test
+    void keepsTheOutcomeOfAGuardThatHasResetUnknownState() throws IOException {
+        String schema = SCHEMA.replace("over_limit}\n", "over_limit}\n        update: {limit: \"1000\"}\n");
+        String reset = APPROVED + ",\"_state__limit\":1000,\"_nondefault_state\":\"-\"";
+        String export = formatEvent("e1", NOW, NOW, 5000, reset) + formatEvent("e2", NOW + DAY, NOW + DAY, 5000, reset);
+
+        ReplayRun run = ReplayRun.replayText(directory, schema, export, "");
+
+        assertThat(run.readColumns("_outcome")).containsExactly("approved", "declined");
+        assertThat(run.rejections()).contains("1 rows have kept their outcomes");
+    }
+
+    @Test
+    void stopsIfAMutableValueDependsOnUnknownState() throws IOException {
+        String schema = SCHEMA.replace(
+                "over_limit}\n", "over_limit}\n        update: {refunded: \"state.limit\", limit: \"event.amount\"}\n");
+        String export = formatEvent("e1", NOW, NOW, 5, APPROVED + formatState("limit", 5) + ",\"_new__refunded\":1000");
+
+        assertThat(ReplayRun.replayText(directory, schema, export, "").readColumns("id"))
+                .containsExactly("e1");
+        assertThat(ReplayRun.replayText(directory, schema, export.replace(":1000", ":7"), "")
+                        .getRefusal())
+                .contains("line 1", "depends on the state limit");
+    }
+
+    @Test
+    void refusesAnExportThatIsSortedByTimeButNotOneThatIsJoined() throws IOException {
+        String first = formatEvent("e1", NOW - 1000, NOW - 1000, 7, ",\"_partition\":0,\"_offset\":1");
+        String refund = formatRefund("e1", ",\"_partition\":0,\"_offset\":2");
+        String second = formatEvent("e2", NOW + 1000, NOW + 1000, 1, ",\"_partition\":0,\"_offset\":3");
+        String late = formatEvent("late", NOW - 500, NOW + 2000, 1, ",\"_partition\":0,\"_offset\":4");
+
+        for (String export : List.of(refund + first + second, first + second + refund)) {
+            assertThat(replay(export, "").getRefusal()).contains("has been reordered");
+            assertThat(replay(export.replace("_offset", "number"), "").getRefusal())
+                    .contains("has been reordered");
+        }
+        assertThat(replay(first + late + refund + second, "").readColumns("id", "card__refunded"))
+                .contains("e1 0", "e2 7");
     }
 
     @Test
@@ -211,6 +272,6 @@ class ReplayHistoryTest {
     }
 
     private static String formatState(String name, Object value) {
-        return ",\"_state__%1$s\":%2$s,\"_nondefault_state\":\"%1$s\",\"_from\":%3$s".formatted(name, value, NOW);
+        return ",\"_state__%1$s\":%2$s,\"_nondefault_state\":\"%1$s\"".formatted(name, value);
     }
 }

@@ -4,12 +4,16 @@ import com.nivaro.velocity.client.Futures;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.ingest.EventFormat;
 import com.nivaro.velocity.ingest.RetryPolicy;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.time.Duration;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the schema for a command that would otherwise refuse or drop what a node that is cut off does not know. */
 record ConfirmedSchema(VelocityClient client, Duration timeout) {
@@ -42,6 +46,20 @@ record ConfirmedSchema(VelocityClient client, Duration timeout) {
                 retries.recordFailure(failure);
             }
             LockSupport.parkNanos(RETRY_DELAY.toNanos());
+        }
+    }
+
+    /** Returns null if the caller's roles do not allow it to read the whole schema. */
+    @Nullable
+    StreamDefinition findDefinition(SchemaDescriptor confirmed, String streamName, RetryPolicy retries) {
+        try {
+            int streamId = confirmed.streams().indexOf(EventFormat.getStream(confirmed, streamName));
+            return waitForDefinitions(confirmed, retries).getDeclaredStreams().get(streamId);
+        } catch (CompletionException failure) {
+            if (failure.getCause() instanceof VelocityException refusal && refusal.getCode() == ErrorCode.FORBIDDEN) {
+                return null;
+            }
+            throw failure;
         }
     }
 

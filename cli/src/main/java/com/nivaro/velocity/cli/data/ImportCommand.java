@@ -11,6 +11,7 @@ import com.nivaro.velocity.ingest.file.FileImporter;
 import com.nivaro.velocity.ingest.file.ImportOptions;
 import com.nivaro.velocity.offline.input.ExportCells;
 import com.nivaro.velocity.offline.input.ImportableExport;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.storage.backup.StagingDirectory;
@@ -82,10 +83,14 @@ public final class ImportCommand extends ClientCommand {
                 if (!values.integers().decimalsByName().isEmpty()) {
                     throw new IllegalArgumentException("--decimals does not apply to an export");
                 }
-                new ImportableExport(
-                                EventFormat.getStream(descriptor, format.getStreamName()),
-                                values,
-                                fileOptions.hasMutableValues())
+                List<SchemaDescriptor.Field> droppedFields =
+                        EventFormat.getStream(descriptor, format.getStreamName()).fields().stream()
+                                .filter(field -> field.mutable() && !fileOptions.hasMutableValues())
+                                .toList();
+                StreamDefinition definition = droppedFields.isEmpty()
+                        ? null
+                        : schema.findDefinition(descriptor, format.getStreamName(), retries);
+                new ImportableExport(droppedFields, definition, values)
                         .requirePlainEvents(ExportCells.fromText(export, layout, options));
                 return importRows(
                         client,

@@ -33,7 +33,9 @@ public final class ExportColumns {
     public static final String REJECTED = "_rejected";
     public static final String STATE_PREFIX = "_state__";
     public static final String NONDEFAULT_STATE = "_nondefault_state";
-    public static final String FROM = "_from";
+    public static final String NEW_PREFIX = "_new__";
+    public static final String PARTITION = "_partition";
+    public static final String OFFSET = "_offset";
 
     private static final byte[] NO_PREFIX = {};
 
@@ -82,8 +84,8 @@ public final class ExportColumns {
                 field -> EventFormat.isKeyField(stream, field),
                 "",
                 hashPrefix);
-        partitionColumn = Column.addColumn(columns, "_partition", Column.Type.INT, false);
-        offsetColumn = Column.addColumn(columns, "_offset", Column.Type.INT, true);
+        partitionColumn = Column.addColumn(columns, PARTITION, Column.Type.INT, false);
+        offsetColumn = Column.addColumn(columns, OFFSET, Column.Type.INT, true);
         logTimeColumn = Column.addColumn(columns, LOG_TIME, Column.Type.TIMESTAMP, true);
         decisionColumn = Column.addColumn(columns, DECISION, Column.Type.STRING, false);
         outcomeColumn = Column.addColumn(columns, OUTCOME, Column.Type.STRING, false);
@@ -103,9 +105,9 @@ public final class ExportColumns {
         newValues = new FieldColumns(
                 columns,
                 stream.fields(),
-                hasColumn.apply("_new__").and(SchemaDescriptor.Field::mutable),
+                hasColumn.apply(NEW_PREFIX).and(SchemaDescriptor.Field::mutable),
                 _ -> false,
-                "_new__",
+                NEW_PREFIX,
                 hashPrefix);
         state = new FieldColumns(
                 columns, stream.stateFields(), hasColumn.apply(STATE_PREFIX), _ -> false, STATE_PREFIX, hashPrefix);

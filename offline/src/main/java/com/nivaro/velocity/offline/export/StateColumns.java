@@ -9,34 +9,29 @@ import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.StringJoiner;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /**
- * The columns that let a replay restore the key state that rows outside the export have set: those before {@code --from}, and
- * expired events. They exist only if there can be such state. The defaults of the replay's schema may differ, so the values alone
+ * The column that lets a replay restore the key state that rows outside the export have set: those before {@code --from}, and
+ * expired events. It exists only if there can be such state. The defaults of the replay's schema may differ, so the values alone
  * do not show it. Immutable.
  */
 final class StateColumns {
     private static final int NO_COLUMN = -1;
 
-    private final Map<Integer, FieldDefinition> fieldsById;
-    private final long fromTime;
+    /** Other tools take an empty string for null, which says that the export lacks no state. */
+    private static final String NO_NAMES = "-";
+
+    private final List<FieldDefinition> fields;
     private final int namesColumn;
-    private final int fromColumn;
 
     StateColumns(List<Column> columns, StreamDefinition stream, long fromTime, Predicate<String> includesColumn) {
-        this.fromTime = fromTime;
-        fieldsById = stream.stateFields().stream()
-                .filter(field -> fromTime > 0 || (stream.hasRetention() && dependsOnEvents(stream, field)))
-                .collect(Collectors.toMap(FieldDefinition::id, field -> field));
-        namesColumn = !fieldsById.isEmpty() && includesColumn.test(ExportColumns.NONDEFAULT_STATE)
+        fields = stream.stateFields();
+        boolean mayLackState = fields.stream()
+                .anyMatch(field -> fromTime > 0 || (stream.hasRetention() && dependsOnEvents(stream, field)));
+        namesColumn = mayLackState && includesColumn.test(ExportColumns.NONDEFAULT_STATE)
                 ? Column.addColumn(columns, ExportColumns.NONDEFAULT_STATE, Column.Type.STRING, false)
-                : NO_COLUMN;
-        fromColumn = namesColumn != NO_COLUMN && fromTime > 0
-                ? Column.addColumn(columns, ExportColumns.FROM, Column.Type.TIMESTAMP, false)
                 : NO_COLUMN;
     }
 
@@ -45,10 +40,10 @@ final class StateColumns {
         if (namesColumn == NO_COLUMN) {
             return;
         }
-        var names = new StringJoiner(" ");
+        var names = new StringJoiner(" ").setEmptyValue(NO_NAMES);
         while (state.hasRemaining()) {
             int header = state.readVarInt();
-            FieldDefinition field = fieldsById.get(header >>> 1);
+            FieldDefinition field = fields.get(header >>> 1);
             int offset = state.getOffset();
             long number = 0;
             if ((header & 1) == 0) {
@@ -56,16 +51,11 @@ final class StateColumns {
             } else {
                 PackedText.skip(state);
             }
-            if (field != null && !isDefault(field, number, state, offset)) {
+            if (!isDefault(field, number, state, offset)) {
                 names.add(field.name());
             }
         }
-        if (names.length() > 0) {
-            row.setText(namesColumn, names.toString());
-            if (fromColumn != NO_COLUMN) {
-                row.setNumber(fromColumn, fromTime);
-            }
-        }
+        row.setText(namesColumn, names.toString());
     }
 
     /** A text is in {@code state}, from {@code offset} to its position. */

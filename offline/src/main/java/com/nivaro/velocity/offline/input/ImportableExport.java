@@ -2,13 +2,12 @@ package com.nivaro.velocity.offline.input;
 
 import com.nivaro.velocity.ingest.ValueFormat;
 import com.nivaro.velocity.offline.export.ExportColumns;
-import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.protocol.SchemaDescriptor.Field;
 import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,14 +25,17 @@ public final class ImportableExport {
 
     private final ExportValues values;
     private final List<Field> droppedFields;
+    private final @Nullable StreamDefinition definition;
     private final List<String> names;
 
-    /** {@code readsMutableValues} tells whether the import has {@code --mutable-values}. */
-    public ImportableExport(SchemaDescriptor.Stream stream, ValueFormat format, boolean readsMutableValues) {
+    /**
+     * @param droppedFields the mutable fields that the import does not read
+     * @param definition that of the stream, or null if the caller may not read its defaults
+     */
+    public ImportableExport(List<Field> droppedFields, @Nullable StreamDefinition definition, ValueFormat format) {
         values = new ExportValues(format);
-        droppedFields = stream.fields().stream()
-                .filter(field -> field.mutable() && !readsMutableValues)
-                .toList();
+        this.droppedFields = droppedFields;
+        this.definition = definition;
         names = Stream.of(
                         OUTCOME_NAMES,
                         List.of(ExportColumns.KIND, ExportColumns.REJECTED),
@@ -72,12 +74,25 @@ public final class ImportableExport {
         }
         for (Field field : droppedFields) {
             Object value = readValue(cells, field.name(), field.type());
-            // A client knows only the defaults of strings.
-            if (value != null && !List.of(0L, false).contains(value) && !Objects.equals(value, field.defaultText())) {
-                return "has a value of the mutable field %s; set --mutable-values to keep it".formatted(field.name());
+            if (value != null && !isDefault(field, value)) {
+                return "has a value of the mutable field %s%s; set --mutable-values to keep it"
+                        .formatted(
+                                field.name(), definition == null ? ", whose default only the role read can see" : "");
             }
         }
         return null;
+    }
+
+    private boolean isDefault(Field field, Object value) {
+        if (value instanceof String) {
+            return value.equals(field.defaultText());
+        }
+        long number = value instanceof Boolean flag ? (flag ? 1 : 0) : (Long) value;
+        return definition != null
+                && definition.fields().stream()
+                        .anyMatch(declared -> declared.name().equals(field.name())
+                                && declared.hasDefault()
+                                && declared.defaultNumber() == number);
     }
 
     private @Nullable Object readValue(IntFunction<@Nullable Object> cells, String name, FieldType type) {

@@ -42,6 +42,8 @@ public final class ExportReplay {
     /** By row number, the outcome of each displaced event that has got another than its recorded one. */
     private final Map<Long, String> changedReasons = new HashMap<>();
 
+    private long unknownStateCount;
+
     public ExportReplay(
             ReplayOptions options,
             ExportCells cells,
@@ -67,8 +69,16 @@ public final class ExportReplay {
             }
         });
         ReplayCounts counts = timeline.getDisplacedCount() == 0 ? ReplayCounts.NONE : replayDisplacedEvents();
-        return runPass(
-                new ExportFile(cells, parser, this::prepareLoggedRow), "file-order", counts, this::requireApplication);
+        counts = runPass(new ExportFile(cells, parser, this::prepareLoggedRow), "file-order", counts, row -> {
+            requireApplication(row);
+            unknownStateCount += row.hasUnknownState ? 1 : 0;
+        });
+        if (unknownStateCount > 0) {
+            listener.reportMessage(
+                    "%s rows have kept their outcomes, because they depend on key state that rows outside the export may have set"
+                            .formatted(unknownStateCount));
+        }
+        return counts;
     }
 
     private ReplayCounts replayDisplacedEvents() throws IOException {
@@ -97,6 +107,7 @@ public final class ExportReplay {
 
     private Optional<InputRow> prepareSortedRow(InputRow row) {
         row.isWritten = timeline.isDisplaced(row);
+        row.precedesMissingRows = timeline.precedesMissingRows(row);
         // The cluster has not decided history at its time, and the other pass decides the rest.
         if (!options.replacesGuards() && (timeline.isHistory(row) || !row.isWritten)) {
             row.keptReason = row.findPossibleReason(options.stream());
@@ -109,6 +120,7 @@ public final class ExportReplay {
     }
 
     private InputRow prepareLoggedRow(InputRow row) {
+        row.precedesMissingRows = timeline.precedesMissingRows(row);
         if (timeline.isDisplaced(row)) {
             row.isWritten = false;
             row.keptReason =

@@ -4,8 +4,10 @@ import com.nivaro.velocity.ingest.EventFormat;
 import com.nivaro.velocity.offline.export.ExportColumns;
 import com.nivaro.velocity.offline.input.ExportCells.LazyCells;
 import com.nivaro.velocity.offline.input.ExportValues;
+import com.nivaro.velocity.processor.definition.DecisionDefinition;
 import com.nivaro.velocity.processor.definition.FieldDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
+import com.nivaro.velocity.processor.expression.Member;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
 import com.nivaro.velocity.protocol.VelocityException;
@@ -31,6 +33,8 @@ final class ExportRowParser {
     private final int logTimeColumn = addColumn(ExportColumns.LOG_TIME);
     private final int decisionColumn = addColumn(ExportColumns.DECISION);
     private final int idempotencyKeyColumn = addColumn(ExportColumns.IDEMPOTENCY_KEY);
+    private final int partitionColumn = addColumn(ExportColumns.PARTITION);
+    private final int offsetColumn = addColumn(ExportColumns.OFFSET);
 
     /** {@link #parseTimes} reads only the columns before this one. */
     private final int idColumn = addColumn("id");
@@ -38,10 +42,13 @@ final class ExportRowParser {
     private final int outcomeColumn = addColumn(ExportColumns.OUTCOME);
     private final int reasonColumn = addColumn(ExportColumns.REASON);
     private final int rejectedColumn = addColumn(ExportColumns.REJECTED);
-    private final int fromColumn = addColumn(ExportColumns.FROM);
     private final int nondefaultStateColumn = addColumn(ExportColumns.NONDEFAULT_STATE);
     private final int[] fieldColumns;
     private final int[] stateColumns;
+
+    /** By the id of each field that some decision computes from key state. */
+    private final Map<Integer, Integer> newValueColumns = new HashMap<>();
+
     private final int[][] parameterColumns;
     private final Map<String, Integer> decisionIndexesByName = new HashMap<>();
     private final boolean replacesGuards;
@@ -53,12 +60,29 @@ final class ExportRowParser {
         this.replacesGuards = replacesGuards;
         fieldColumns = addColumns("", stream.fields());
         stateColumns = addColumns(ExportColumns.STATE_PREFIX, stream.stateFields());
+        for (DecisionDefinition decision : stream.decisions()) {
+            for (int id : listFieldsFromState(decision)) {
+                newValueColumns.computeIfAbsent(
+                        id,
+                        _ -> addColumn(ExportColumns.NEW_PREFIX
+                                + stream.fields().get(id).name()));
+            }
+        }
         parameterColumns = stream.decisions().stream()
                 .map(decision ->
                         addColumns(ExportColumns.formatParameterPrefix(decision.name()), decision.parameters()))
                 .toArray(int[][]::new);
         stream.decisions()
                 .forEach(decision -> decisionIndexesByName.put(decision.name(), decisionIndexesByName.size()));
+    }
+
+    /** Returns the ids of the mutable fields that an approval of {@code decision} computes from key state. */
+    static List<Integer> listFieldsFromState(DecisionDefinition decision) {
+        return decision.eventUpdates().entrySet().stream()
+                .filter(update ->
+                        !update.getValue().listMembers(Member.Variable.STATE).isEmpty())
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     /** Returns the names of the cells of {@link #parseRow}. */
@@ -80,10 +104,19 @@ final class ExportRowParser {
                 .toList();
     }
 
-    /** Returns a row with only its kind, its times and whether it has a decision. */
+    /** Returns a row with only its kind, its position, its times and whether it has a decision. */
     InputRow parseTimes(LazyCells input) {
         var row = new InputRow(input.number(), 0);
-        readTimes(input.cells().get(), row);
+        IntFunction<@Nullable Object> cells = input.cells().get();
+        readTimes(cells, row);
+        if (readValue(cells, partitionColumn, FieldType.INT) instanceof Long partition
+                && readValue(cells, offsetColumn, FieldType.INT) instanceof Long offset) {
+            row.partition = partition;
+            row.offset = offset;
+        } else {
+            row.partition = -1;
+            row.offset = row.logTime;
+        }
         return row;
     }
 
@@ -148,8 +181,13 @@ final class ExportRowParser {
 
     private void readState(IntFunction<@Nullable Object> cells, InputRow row) {
         String nondefaultNames = readName(cells, nondefaultStateColumn);
-        List<String> listedNames = nondefaultNames == null ? List.of() : List.of(nondefaultNames.split(" ", -1));
-        row.lacksEarlierRows = nondefaultNames != null && cells.apply(fromColumn) != null;
+        if (nondefaultNames == null) {
+            return;
+        }
+        List<String> listedNames = List.of(nondefaultNames.split(" ", -1));
+        row.newValues = new Object[fieldColumns.length];
+        newValueColumns.forEach((id, column) -> row.newValues[id] =
+                readValue(cells, column, stream.fields().get(id).type()));
         row.state = new Object[stateColumns.length];
         for (FieldDefinition field : stream.stateFields()) {
             int column = stateColumns[field.id()];

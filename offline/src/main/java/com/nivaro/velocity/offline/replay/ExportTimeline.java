@@ -19,7 +19,9 @@ final class ExportTimeline {
     /** By row number, the rising log times to which a repair of the clocks has set a partition back. */
     private final NavigableMap<Long, Long> repairedTimes = new TreeMap<>();
 
+    private final LogOrder order = new LogOrder();
     private boolean isInRun;
+    private long lowestEventTime = Long.MAX_VALUE;
     private long previousLogTime;
     private long highestLogTime;
     private long highestEventTime;
@@ -37,6 +39,12 @@ final class ExportTimeline {
             requireNoLaterEvent(row, rowNoun);
             runsBehind.put(isInRun ? runsBehind.lastKey() : row.number, row.number);
         }
+        InputRow later = order.addRow(row);
+        if (later != null) {
+            throw new IllegalArgumentException(
+                    "%1$s %2$s was logged before %1$s %3$s, so the export has been reordered; give the original"
+                            .formatted(rowNoun, row.number, later.number));
+        }
         if (row.logTime < previousLogTime && hasTrueLogTime(row)) {
             while (!repairedTimes.isEmpty() && repairedTimes.lastEntry().getValue() >= row.logTime) {
                 repairedTimes.pollLastEntry();
@@ -47,6 +55,7 @@ final class ExportTimeline {
         previousLogTime = row.logTime;
         highestLogTime = Math.max(highestLogTime, row.logTime);
         highestEventTime = Math.max(highestEventTime, row.time);
+        lowestEventTime = row.idempotencyKey == null ? Math.min(lowestEventTime, row.time) : lowestEventTime;
         if (isDisplaced(row)) {
             displacedCount++;
             lastDisplacedTime = Math.max(lastDisplacedTime, isHistory(row) ? row.time : row.logTime);
@@ -60,6 +69,11 @@ final class ExportTimeline {
     /** Returns a time that {@link #findTime} exceeds for no displaced event. */
     long getLastDisplacedTime() {
         return lastDisplacedTime;
+    }
+
+    /** Returns whether events that the file lacks can follow {@code row}. Their times are below all of the file's. */
+    boolean precedesMissingRows(InputRow row) {
+        return row.idempotencyKey != null && row.logTime < lowestEventTime;
     }
 
     boolean isHistory(InputRow row) {

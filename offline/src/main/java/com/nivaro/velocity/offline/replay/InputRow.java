@@ -54,12 +54,21 @@ final class InputRow {
     /** Whether the file names a guard or a decision, which the schema may lack. */
     boolean hasDecision;
 
-    /** By id, the state after the recorded outcome; null for a field that the row does not show. It can be empty. */
+    /** Without these columns, all rows are of one partition, and the log time stands for the offset. They are not written. */
+    long partition;
+
+    long offset;
+
+    /** By id, the state after the recorded outcome; null for a field that the row does not show. Empty if the export lacks no state. */
     @Nullable
     Object[] state = {};
 
-    /** Whether the export has left out the rows before some time. Only a row with such {@link #state} tells that. */
-    boolean lacksEarlierRows;
+    /** By field id, the recorded values that the decision has computed from key state. Empty without {@link #state}. */
+    @Nullable
+    Object[] newValues = {};
+
+    /** See {@link ExportTimeline#precedesMissingRows}. */
+    boolean precedesMissingRows;
 
     /** The outcome that a guarded event gets without a check of its conditions, or null. */
     @Nullable
@@ -80,6 +89,7 @@ final class InputRow {
         System.arraycopy(fields, 0, row.fields, 0, fields.length);
         row.parameters = readValues(reader);
         row.state = readValues(reader);
+        row.newValues = readValues(reader);
         row.idempotencyKey = (String) readValue(reader);
         row.eventId = (String) readValue(reader);
         row.recordedReason = (String) readValue(reader);
@@ -88,7 +98,7 @@ final class InputRow {
         row.logTime = reader.readSignedVarLong();
         row.decisionIndex = (int) reader.readSignedVarLong();
         row.hasDecision = reader.readBoolean();
-        row.lacksEarlierRows = reader.readBoolean();
+        row.precedesMissingRows = reader.readBoolean();
         row.isWritten = reader.readBoolean();
         return row;
     }
@@ -97,6 +107,7 @@ final class InputRow {
         writeValues(fields, writer.writeVarLong(number));
         writeValues(parameters, writer);
         writeValues(state, writer);
+        writeValues(newValues, writer);
         writeValue(idempotencyKey, writer);
         writeValue(eventId, writer);
         writeValue(recordedReason, writer);
@@ -105,7 +116,7 @@ final class InputRow {
                 .writeSignedVarLong(logTime)
                 .writeSignedVarLong(decisionIndex)
                 .writeBoolean(hasDecision)
-                .writeBoolean(lacksEarlierRows)
+                .writeBoolean(precedesMissingRows)
                 .writeBoolean(isWritten);
     }
 

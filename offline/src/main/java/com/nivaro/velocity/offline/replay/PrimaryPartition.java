@@ -38,7 +38,7 @@ final class PrimaryPartition implements AutoCloseable {
         partition = new OfflinePartition(options, index, partitionCount);
         state = partition.getState();
         records = new ReplayRecords(state, storage, index, partitionCount);
-        recordedStates = new RecordedStates(options.stream(), records, partition.getWindows());
+        recordedStates = new RecordedStates(options, records, partition.getWindows());
         keys = new RowKeys(options, index, /* selectsSecondary= */ false);
     }
 
@@ -96,10 +96,14 @@ final class PrimaryPartition implements AutoCloseable {
             write = next;
             stored = records.findRecords(write.getRecordKeys());
         }
-        List<RecordedStates.Update> stateUpdates = List.of();
-        if (recordedStates.concernsRow(row)) {
+        RecordedStates.Updates stateUpdates = RecordedStates.Updates.NONE;
+        if (row.state.length > 0) {
             stateUpdates = recordedStates.adoptEarlierValues(row, write.getRecordKeys());
             stored = records.findRecords(write.getRecordKeys());
+            if (stateUpdates.unknownField() != null && row.reasonIfLate != null) {
+                row.keepOutcome(row.reasonIfLate);
+                write = prepareWrite(row);
+            }
         }
         applyWrite(row, write, stored);
         // Such an event was stored with a recorded outcome.
@@ -108,8 +112,8 @@ final class PrimaryPartition implements AutoCloseable {
             row.keepOutcome(row.reasonIfLate);
             applyWrite(row, prepareWrite(row), stored);
         }
-        if (row.isApplied()) {
-            recordedStates.adoptResults(row, stateUpdates);
+        if (row.isApplied() && row.state.length > 0) {
+            recordedStates.adoptResults(row, stateUpdates, write.getRecordKeys());
         }
     }
 

@@ -40,8 +40,14 @@ final class ReplayRow {
     /** By id, each field of {@link InputRow#state} with its header. It is empty for a default. */
     byte[] @Nullable [] state = NO_VALUES;
 
+    /** The same for {@link InputRow#newValues}. */
+    byte[] @Nullable [] newValues = NO_VALUES;
+
     /** See {@link InputRow}. */
-    boolean lacksEarlierRows;
+    boolean precedesMissingRows;
+
+    /** See {@link RecordedStates}. */
+    boolean hasUnknownState;
 
     /** See {@link InputRow}. */
     boolean isWritten = true;

@@ -109,18 +109,28 @@ final class RequestEncoder {
 
     private void encodeState(InputRow input, ReplayRow row) {
         row.recordedDecisionIndex = input.decisionIndex;
-        row.lacksEarlierRows = input.lacksEarlierRows;
-        byte[] @Nullable [] texts = encodeTexts(stream.stateFields(), input.state);
-        row.state = new byte[texts.length][];
-        for (int id = 0; id < texts.length; id++) {
-            if (input.state[id] instanceof InputRow.Marker) {
-                row.state[id] = NO_BYTES;
-            } else if (input.state[id] != null) {
+        row.precedesMissingRows = input.precedesMissingRows;
+        if (input.state.length > 0) {
+            row.state = encodeValues(stream.stateFields(), input.state);
+            row.newValues = encodeValues(stream.fields(), input.newValues);
+        }
+    }
+
+    /** Returns each value with its header. */
+    private byte[] @Nullable [] encodeValues(List<FieldDefinition> fields, @Nullable Object[] values) {
+        byte[] @Nullable [] texts = encodeTexts(fields, values);
+        byte[] @Nullable [] encoded = new byte[values.length][];
+        for (int id = 0; id < values.length; id++) {
+            Object value = values[id];
+            if (value instanceof InputRow.Marker) {
+                encoded[id] = NO_BYTES;
+            } else if (value != null) {
                 var field = new ByteWriter(16);
-                writeValue(stream.stateFields().get(id), input.state[id], texts[id], field);
-                row.state[id] = field.toByteArray();
+                writeValue(fields.get(id), value, texts[id], field);
+                encoded[id] = field.toByteArray();
             }
         }
+        return encoded;
     }
 
     private void encodeDecision(InputRow input, String idempotencyKey, byte[] @Nullable [] texts, ReplayRow row) {
