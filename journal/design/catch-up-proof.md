@@ -32,3 +32,16 @@ It makes that list itself, from the sender's manifest. Sort keys, which caused t
 ## Cost
 
 It needs feature level 4. An extent takes about 15 bytes of the manifest, and leaves half a page unused, which is at most 0.8% of a large segment.
+
+`CatchUpBenchmark` gives these CPU times in ms, for three rounds after a first that warms up. In each, the receiver has missed 500,000 events. The machine was busy, and the events are the short ones of the store's tests.
+
+| Work | 5 million stored events | 50 million |
+|---|---|---|
+| The missed checkpoints without checksums, in a small store | 513, 405, 447 | 477, 477, 412 |
+| The same with checksums | 511, 486, 471 | 471, 486, 420 |
+| The receiver of the catch-up, with its proof | 578, 547, 531 | 710, 641, 690 |
+| Checking the pages of all files, as every copy of files did before | 226 | 1,301 |
+| The same with their records | 1,215 | 8,196 |
+
+The checksum adds about 40 ns to a record's checkpoint, which is within the noise, and nothing to a shard's thread. Ten times the stored events make a catch-up a quarter more expensive.
+A copy of files over an existing store costs 0.13 µs more per record. The rebuild of an empty disk is unchanged. Authorizations at 250,000/s were not measured again.

@@ -80,6 +80,7 @@ final class PeerDispatcher {
             case SUSPECT_DELTAS -> replica.getSuspectDeltaReceiver().receiveReport(fromNodeId, frame);
             case SUSPECT_DELTAS_LOGGED ->
                 replica.getReplicaState().getSuspectDeltaReporter().receiveConfirmation(frame);
+            case RECORD_LOSS -> replica.getRecordLossReporter().receiveReport(frame);
             case DELIVERED_CHECKSUM -> replica.getDeltas().receiveChecksum(fromNodeId, frame, inputClock.readNanos());
             case DELTA_BATCH -> replica.getDeltas().receiveBatch(frame, inputClock.readNanos());
             case DELIVERED_DELTAS -> replica.getDeltas().receiveDeliveries(frame);

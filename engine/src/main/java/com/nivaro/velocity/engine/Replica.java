@@ -1,6 +1,7 @@
 package com.nivaro.velocity.engine;
 
 import com.nivaro.velocity.engine.checkpoint.LogExporter;
+import com.nivaro.velocity.engine.checkpoint.RecordLossReporter;
 import com.nivaro.velocity.engine.checkpoint.ReplicaState;
 import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.engine.context.TrackedStorage;
@@ -37,6 +38,7 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
     private final ReplicaState replicaState;
     private final ReplicaDeltas deltas;
     private final SuspectDeltaReceiver suspectDeltaReceiver;
+    private final RecordLossReporter recordLossReporter;
     private final ReplicaWrites writes;
     private final LogExporter logExporter;
     private final ObjLongConsumer<CommandLog> digestListener;
@@ -66,6 +68,7 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
                 context, shardDeltas, partition, raft, replicaState, writes::isLogAvailable, nowNanos);
         digestListener = deltas::proposeReflectedOffsets;
         suspectDeltaReceiver = new SuspectDeltaReceiver(context, partition, raft);
+        recordLossReporter = new RecordLossReporter(context, partition, raft, replicaState);
         reads = createReadQueue(nowNanos);
         String quarantineReason = replicaState.getQuarantineReason();
         if (quarantineReason != null) {
@@ -109,11 +112,16 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
         return suspectDeltaReceiver;
     }
 
+    RecordLossReporter getRecordLossReporter() {
+        return recordLossReporter;
+    }
+
     /** Turns input into log writes and messages, which the host can then send while {@link #finishPoll} applies entries. */
     void beginPoll(long nowNanos) {
         if (writes.isProposalDue(nowNanos)) {
             deltas.proposeCommands(writes.findCommandLog(), nowNanos);
             suspectDeltaReceiver.poll(writes.findCommandLog(), nowNanos);
+            recordLossReporter.poll(writes.findCommandLog(), nowNanos);
         }
         proposalDeadlineNanos = writes.proposeCommands(digestListener, nowNanos);
         writes.getForwarder().sendBatch();

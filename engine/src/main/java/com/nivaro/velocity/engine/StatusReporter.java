@@ -125,6 +125,9 @@ final class StatusReporter {
         if (problem == null) {
             problem = replica.getReplicaState().getQuarantineReason();
         }
+        if (problem == null && isServing) {
+            problem = state.getRecordLosses().findUnloggedProblem();
+        }
         String failure = replica.getReplicaState().getStorage().findFailure();
         if (problem == null && failure != null) {
             problem = isServing ? failure : raft.getProblem() + "; " + failure;

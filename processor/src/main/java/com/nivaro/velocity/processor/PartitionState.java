@@ -42,6 +42,7 @@ import com.nivaro.velocity.processor.state.EventExpiry;
 import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.processor.state.PartitionLineage;
 import com.nivaro.velocity.processor.state.PurgeBounds;
+import com.nivaro.velocity.processor.state.RecordLosses;
 import com.nivaro.velocity.processor.state.TimeSteps;
 import com.nivaro.velocity.processor.state.TombstoneForwarding;
 import com.nivaro.velocity.protocol.LostOffsets;
@@ -320,6 +321,10 @@ public final class PartitionState implements AutoCloseable {
     public boolean hasUnfinishedErasure() {
         TombstoneForwarding forwarding = getTombstoneForwarding();
         return forwarding.hasUnconfirmedDeltas(components.outbox()) || forwarding.hasBacklog();
+    }
+
+    public RecordLosses getRecordLosses() {
+        return components.restoreGuard().getRecordLosses();
     }
 
     public ArchiveProgress getArchive() {

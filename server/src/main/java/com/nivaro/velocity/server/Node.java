@@ -34,6 +34,7 @@ import com.nivaro.velocity.server.security.NodeSecurity;
 import com.nivaro.velocity.server.shard.MetadataThread;
 import com.nivaro.velocity.server.shard.ShardRouter;
 import com.nivaro.velocity.server.shard.ShardThread;
+import com.nivaro.velocity.server.storage.BackgroundReconciliation;
 import com.nivaro.velocity.server.storage.BackgroundScrub;
 import com.nivaro.velocity.server.storage.CheckpointTransfers;
 import com.nivaro.velocity.server.storage.DiskProbe;
@@ -295,6 +296,8 @@ public final class Node implements AutoCloseable {
         repeatTask(scheduler, exitWatchers::watchPeers, SLOW_TASK_INTERVAL);
         register(new MetadataDiscovery(context, metadata::offerState)).startPolling();
         monitor.addCounterSource(register(new BackgroundScrub(config, checkpoints.partitions(), rates))::addCounters);
+        monitor.addCounterSource(
+                register(new BackgroundReconciliation(context, checkpoints.partitions(), transfers))::addCounters);
         monitor.addCounterSource(new StartDamage(log, checkpoints.partitions().values())::addCounters);
         monitor.addCounterSource(transfers::addCounters);
         monitor.addCounterSource(storage::addCounters);

@@ -1,13 +1,16 @@
 package com.nivaro.velocity.cli.admin;
 
 import com.nivaro.velocity.cli.common.ClientCommand;
+import com.nivaro.velocity.client.ClusterStatus;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.processor.state.RecordLosses;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -18,7 +21,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
         name = "accept",
         description =
-                "Allow decisions and Kafka connectors after a restore or a rollback of two disks, or connectors after a loss of the metadata."
+                "Allow decisions and Kafka connectors after a restore, a rollback of two disks or a loss of records, or connectors after a loss of the metadata."
                         + " A decision made after the backup can be approved again.")
 final class RestoreAcceptCommand extends ClientCommand {
     @Option(names = "--schema", paramLabel = "FILE", description = "First apply the latest schema, which is in FILE.")
@@ -41,8 +44,9 @@ final class RestoreAcceptCommand extends ClientCommand {
         if (schema.lossCount() != lossCount) {
             throw new IllegalStateException("the metadata was lost again during this command; repeat it");
         }
+        List<String> recordLosses = listRecordLosses(client);
         Instant lostSince = client.acceptRestore(schema).orElse(null);
-        boolean hasLoss = lostSince != null || lossCount > 0;
+        boolean hasLoss = lostSince != null || lossCount > 0 || !recordLosses.isEmpty();
         ObjectNode json = JsonNodeFactory.instance
                 .objectNode()
                 .put("status", hasLoss ? "accepted" : "nothing_lost")
@@ -55,7 +59,25 @@ final class RestoreAcceptCommand extends ClientCommand {
             json.put("lost_since", lostSince.toEpochMilli());
             text += "accepted the loss of the writes between %s and the restore%n".formatted(lostSince);
         }
+        for (String loss : recordLosses) {
+            json.withArrayProperty("record_losses").add(loss);
+            text += "accepted a loss of records in %s%n".formatted(loss);
+        }
         return new Output(json.toString(), text);
+    }
+
+    /** Describes those that the partitions have logged, which the acceptance covers. */
+    private static List<String> listRecordLosses(VelocityClient client) {
+        return client.getStatus().partitions().stream()
+                .flatMap(partition -> partition.replicas().stream()
+                        .map(ClusterStatus.Replica::problem)
+                        .filter(problem -> problem.startsWith(RecordLosses.PROBLEM_PREFIX)
+                                && !problem.contains("upgrade finalize"))
+                        .map(problem -> "partition %s: %s"
+                                .formatted(
+                                        partition.partition(),
+                                        problem.substring(RecordLosses.PROBLEM_PREFIX.length(), problem.indexOf(';')))))
+                .toList();
     }
 
     private String applySchema(VelocityClient client, Path file) {

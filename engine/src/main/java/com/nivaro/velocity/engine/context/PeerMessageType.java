@@ -53,6 +53,9 @@ public enum PeerMessageType {
      */
     DELIVERED_CHECKSUM(35),
 
+    /** From a replica to its owner, with {@code Feature.RECORD_CHECKSUMS}: the {@code string} of one of the {@code RecordLosses}. */
+    RECORD_LOSS(38),
+
     /** From a replica to its owner: a read waits for log time to advance. The body is empty. */
     LOG_TIME_REQUEST(37),
     /** From the shard that has received appends with a feature set, to a replica of their secondary keys; see {@code KeyQueries}. */

@@ -54,6 +54,16 @@ public final class TrackedStorage implements PartitionStorage {
     }
 
     @Override
+    public @Nullable String findRecordLoss() {
+        return storage.findRecordLoss();
+    }
+
+    @Override
+    public void confirmRecordLoss(String finding) {
+        storage.confirmRecordLoss(finding);
+    }
+
+    @Override
     public @Nullable String findFailure() {
         return storage.findFailure();
     }

@@ -75,6 +75,14 @@ public interface PartitionStorage {
      */
     void writeFlags(Set<ReplicaFlag> flags, Consumer<Boolean> callback);
 
+    /** Describes records that are lost beyond repair, until {@link #confirmRecordLoss}. */
+    default @Nullable String findRecordLoss() {
+        return null;
+    }
+
+    /** Tells that the partition has applied the report of a {@link #findRecordLoss}. */
+    default void confirmRecordLoss(String finding) {}
+
     /** Describes work on the files that has failed, until the same kind of work succeeds. */
     default @Nullable String findFailure() {
         return null;

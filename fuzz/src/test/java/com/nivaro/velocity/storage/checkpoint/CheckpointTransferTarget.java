@@ -69,7 +69,7 @@ public final class CheckpointTransferTarget implements FuzzTarget {
         assertThat(directory.resolve("state/partition-0").toFile().list())
                 .isSubsetOf("manifest", "store-1", "incoming");
         try {
-            new CheckpointSender(0, _ -> true, _ -> true, Directories::deleteRecursively)
+            new CheckpointSender(0, new PartitionPaths(directory), _ -> true, _ -> true, Directories::deleteRecursively)
                     .sendSnapshot(
                             new ByteArrayInputStream(encoded.toByteArray()),
                             OutputStream.nullOutputStream(),

@@ -96,6 +96,7 @@ public final class CommandHandlers {
             case RECORD_EPOCHS -> fromActivation(() -> components.lineage().startRecording(components.feed()));
             case SKIP_OFFSETS -> fromEffect(timelines::applySkip);
             case REPORT_LOST_POSITION -> timelines::applyLostPosition;
+            case REPORT_RECORD_LOSS -> fromEffect(timelines::applyRecordLoss);
             case MARK_HISTORY -> timelines::applyHistoryMark;
 
             case V010_APPEND -> v010::applyAppend;

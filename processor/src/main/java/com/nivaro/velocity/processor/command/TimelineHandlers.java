@@ -50,6 +50,12 @@ record TimelineHandlers(PartitionComponents components) {
         AnswerSink.writeAnswer(sink, answer -> answer.writeEnum(status));
     }
 
+    void applyRecordLoss(ByteReader body) {
+        if (components.restoreGuard().getRecordLosses().applyReport(body)) {
+            components.archivedDecisions().forgetRestore();
+        }
+    }
+
     void applyStepDown(ByteReader body) {
         components.lineage().applyStepDown(body, components.progress().getOffset());
     }

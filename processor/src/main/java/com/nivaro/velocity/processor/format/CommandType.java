@@ -136,6 +136,9 @@ public enum CommandType {
     /** From feature level 3: the {@code var} offset that a client has had acknowledged. If it is lost, decisions stop. */
     REPORT_LOST_POSITION(54, Offset.NEXT, null),
 
+    /** From feature level 4: the {@code string} of one of the {@code RecordLosses}. Unless it has been reported before, decisions stop. */
+    REPORT_RECORD_LOSS(55, Offset.NEXT, null),
+
     /** Marks the aggregates of all secondary keys as incomplete until their windows have passed. The body is empty. */
     MARK_INEXACT(47, Offset.NEXT, END_WRITES),
 

@@ -32,6 +32,12 @@ public record CheckpointSection(
                     (components, section) -> components.restoreGuard().writeRollback(section),
                     (components, section) -> components.restoreGuard().restoreRollback(section)),
             new CheckpointSection(
+                    5,
+                    (components, section) ->
+                            components.restoreGuard().getRecordLosses().writeCheckpoint(section),
+                    (components, section) ->
+                            components.restoreGuard().getRecordLosses().restoreCheckpoint(section)),
+            new CheckpointSection(
                     30,
                     (components, section) -> components.archive().writeCheckpoint(section),
                     (components, section) -> components.archive().restoreCheckpoint(section)),

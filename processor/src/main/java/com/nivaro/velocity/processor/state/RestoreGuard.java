@@ -9,7 +9,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses decisions after a restore from backup or a reported rollback, until an operator accepts that outcomes are forgotten. */
+/** Refuses decisions after a restore from backup, a reported rollback or {@link RecordLosses}, until an operator accepts that outcomes are forgotten. */
 public final class RestoreGuard {
     /** The start of the lost interval of the last restore, or 0 if there was none. */
     private long lostSinceMillis;
@@ -23,6 +23,12 @@ public final class RestoreGuard {
 
     /** From the cluster's metadata. It is not replicated, so applying a command must not read it. */
     private long clusterLostSinceMillis;
+
+    private final RecordLosses recordLosses = new RecordLosses();
+
+    public RecordLosses getRecordLosses() {
+        return recordLosses;
+    }
 
     public static void writeRestoreCommand(long lostSinceMillis, ByteWriter entry) {
         int prefixOffset = CommandType.RESTORE.beginCommand(entry);
@@ -60,6 +66,7 @@ public final class RestoreGuard {
         }
         isPending = false;
         isRollbackPending = false;
+        recordLosses.acceptFindings();
     }
 
     public void writeAcceptAnswer(ByteWriter answer) {
@@ -75,11 +82,15 @@ public final class RestoreGuard {
 
     /** Returns whether the replicated state waits for an acceptance. */
     public boolean isPending() {
-        return isPending || isRollbackPending;
+        return isPending || isRollbackPending || recordLosses.isPending();
     }
 
     /** Returns why decisions are refused, or null if they are not. */
     public @Nullable String findProblem() {
+        String recordLoss = recordLosses.findProblem();
+        if (recordLoss != null) {
+            return recordLoss;
+        }
         if (isRollbackPending) {
             return ("decisions are refused after a rollback of two disks: a caller has shown that writes since %s are lost,"
                             + " and a decision among them can be approved again; run `velocity restore accept` to accept that")

@@ -16,7 +16,9 @@ import com.nivaro.velocity.server.network.peer.NodeSocket;
 import com.nivaro.velocity.server.network.peer.PeerWatchdog;
 import com.nivaro.velocity.storage.checkpoint.DamagedSourceException;
 import com.nivaro.velocity.storage.checkpoint.ReceiveOptions;
+import com.nivaro.velocity.storage.checkpoint.StoreReconciliation;
 import com.nivaro.velocity.storage.file.Pacer;
+import java.io.Closeable;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -44,6 +46,9 @@ import org.slf4j.LoggerFactory;
 public final class CheckpointTransfers {
     /** They share one rate, but one connection may carry only a part of it. Each needs disk space meanwhile. */
     static final int MAX_PACED_FETCH_COUNT = 4;
+
+    /** The source of a query sends nothing while it reads a segment. */
+    private static final int QUERY_TIMEOUT_MILLIS = 120_000;
 
     private static final long URGENCY_CHECK_INTERVAL_MILLIS = 50;
     private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointTransfers.class);
@@ -162,15 +167,9 @@ public final class CheckpointTransfers {
         var attemptBytes = new AtomicLong();
         try (SocketChannel channel = SocketChannel.open();
                 var _ = new PeerWatchdog(context.peerMonitor(), sourceNodeId, channel)) {
-            Socket socket = NodeSocket.connectChannel(
-                    channel, address, context.view().getKnownNode(sourceNodeId), context.tls(), timeoutMillis);
+            Socket socket = connectTransfer(channel, address, sourceNodeId, target.partition(), timeoutMillis);
             InputStream input = countBytes(socket.getInputStream(), attemptBytes);
             OutputStream output = socket.getOutputStream();
-            output.write(context.hello()
-                    .createFrame(new Hello(Hello.Role.CHECKPOINT_TRANSFER, 0), sourceNodeId)
-                    .writeInt(target.partition())
-                    .toByteArray());
-            NodeHello.requireAcceptance(NodeSocket.readFrame(input, NodeHello.MAX_FRAME_BYTES));
             Pacer pacer = createPacer(target, context.config().nodeId());
             boolean isReceived = target.store().getTransfers().receiveCheckpoint(input, output, options, pacer);
             if (isReceived) {
@@ -195,6 +194,41 @@ public final class CheckpointTransfers {
                     "cannot fetch partition {} from node {}: {}", target.partition(), sourceNodeId, failure.toString());
             return false;
         }
+    }
+
+    /** Opens a connection for a query of the records of {@code partition}. Blocks. */
+    StoreReconciliation.Connection openQueryConnection(int nodeId, int partition) throws IOException {
+        InetSocketAddress address = context.addresses().findAddress(nodeId);
+        if (address == null) {
+            throw new IOException("node %s has no address".formatted(nodeId));
+        }
+        SocketChannel channel = SocketChannel.open();
+        var watchdog = new PeerWatchdog(context.peerMonitor(), nodeId, channel);
+        Closeable closer = () -> {
+            watchdog.close();
+            channel.close();
+        };
+        try {
+            Socket socket = connectTransfer(channel, address, nodeId, partition, QUERY_TIMEOUT_MILLIS);
+            return new StoreReconciliation.Connection(socket.getInputStream(), socket.getOutputStream(), closer);
+        } catch (IOException | RuntimeException failure) {
+            closer.close();
+            throw failure;
+        }
+    }
+
+    private Socket connectTransfer(
+            SocketChannel channel, InetSocketAddress address, int nodeId, int partition, int timeoutMillis)
+            throws IOException {
+        Socket socket = NodeSocket.connectChannel(
+                channel, address, context.view().getKnownNode(nodeId), context.tls(), timeoutMillis);
+        socket.getOutputStream()
+                .write(context.hello()
+                        .createFrame(new Hello(Hello.Role.CHECKPOINT_TRANSFER, 0), nodeId)
+                        .writeInt(partition)
+                        .toByteArray());
+        NodeHello.requireAcceptance(NodeSocket.readFrame(socket.getInputStream(), NodeHello.MAX_FRAME_BYTES));
+        return socket;
     }
 
     private InputStream countBytes(InputStream input, AtomicLong attemptBytes) {

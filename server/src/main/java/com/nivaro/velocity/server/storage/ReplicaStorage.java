@@ -43,7 +43,7 @@ public final class ReplicaStorage implements PartitionStorage {
         RESTORE("load a copied checkpoint"),
         SAVE("save the entries that a later timeline replaces"),
         LOOKUP("read stored records"),
-        SCAN("scan stored records"),
+        SCAN("read stored records in a scan"),
         FLAGS("store the result of a comparison of replicas"),
         MAINTENANCE("merge stored records"),
         CLEANUP("complete the removal of erased keys");
@@ -128,6 +128,16 @@ public final class ReplicaStorage implements PartitionStorage {
     @Override
     public boolean[] queryRecordFilter(List<byte[]> keys) {
         return stored.store().queryFilter(keys);
+    }
+
+    @Override
+    public @Nullable String findRecordLoss() {
+        return stored.store().getReconciliation().getFinding();
+    }
+
+    @Override
+    public void confirmRecordLoss(String finding) {
+        stored.store().getReconciliation().confirmFinding(finding);
     }
 
     @Override

@@ -15,6 +15,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -27,6 +28,7 @@ final class CheckpointSender {
     private static final Duration PIN_DURATION = Duration.ofMinutes(2);
 
     private final int partition;
+    private final PartitionPaths paths;
     private final Predicate<TransferRequest> isSuitableSender;
     private final LongPredicate hasHadDigest;
     private final DirectoryDeleter deleter;
@@ -46,12 +48,14 @@ final class CheckpointSender {
 
     CheckpointSender(
             int partition,
+            PartitionPaths paths,
             Predicate<TransferRequest> isSuitableSender,
             LongPredicate hasHadDigest,
             DirectoryDeleter deleter) {
         this.hasHadDigest = hasHadDigest;
         this.isSuitableSender = isSuitableSender;
         this.partition = partition;
+        this.paths = paths;
         this.deleter = deleter;
     }
 
@@ -66,7 +70,13 @@ final class CheckpointSender {
     }
 
     private boolean serveRequest(TransferStream stream, Pacer pacer, SnapshotFactory factory) throws IOException {
-        TransferRequest request = TransferRequest.receiveRequest(stream);
+        byte[] message = stream.receiveMessage();
+        RecordExchange.Request query = RecordExchange.Request.decodeRequest(message);
+        if (query != null) {
+            serveQuery(stream, query, pacer, factory);
+            return true;
+        }
+        TransferRequest request = TransferRequest.decodeRequest(message);
         CheckpointSnapshot snapshot =
                 isSuitableSender.test(request) ? acquireSnapshot(request.minimumIndex(), factory) : null;
         if (snapshot != null && isOfEarlierTimeline(snapshot, request)) {
@@ -98,6 +108,28 @@ final class CheckpointSender {
         }
         deleter.deleteDirectory(snapshot.directory());
         return isIntact;
+    }
+
+    /** The conditions are those of a substitute source. The answer must also cover the stores that this one has replaced. */
+    private void serveQuery(TransferStream stream, RecordExchange.Request request, Pacer pacer, SnapshotFactory factory)
+            throws IOException {
+        CheckpointSnapshot snapshot =
+                isSuitableSender.test(new TransferRequest(request.minimumIndex(), null, 0, OptionalLong.of(0)))
+                        ? factory.createSnapshot(request.minimumIndex())
+                        : null;
+        if (snapshot == null) {
+            RecordExchange.sendRefusal(stream);
+            return;
+        }
+        try {
+            if (paths.listSuperseded().isEmpty()) {
+                RecordExchange.sendRecords(stream, request.query(), snapshot.directory(), partition, pacer);
+            } else {
+                RecordExchange.sendRefusal(stream);
+            }
+        } finally {
+            deleter.deleteDirectory(snapshot.directory());
+        }
     }
 
     /** Call it after the store has been replaced, perhaps because it had diverged. */

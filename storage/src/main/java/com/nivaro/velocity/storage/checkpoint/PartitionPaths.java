@@ -18,6 +18,7 @@ public record PartitionPaths(Path root) {
     private static final String CATCH_UP_NAME = "catch-up";
     private static final String DAMAGE_MARKER_NAME = "damaged";
     private static final String OUTGOING_PREFIX = "outgoing-";
+    private static final String SUPERSEDED_PREFIX = "superseded-";
     private static final String PURGE_MARKER_NAME = "purged";
 
     public Path getStore(long storeNumber) {
@@ -41,6 +42,20 @@ public record PartitionPaths(Path root) {
         return PrivateFiles.createDirectory(root.resolve(OUTGOING_PREFIX + Long.toUnsignedString(uniqueNumber)));
     }
 
+    Path getSuperseded(long storeNumber) {
+        return root.resolve(SUPERSEDED_PREFIX + storeNumber);
+    }
+
+    static long getSupersededNumber(Path directory) {
+        return Long.parseLong(directory.getFileName().toString().substring(SUPERSEDED_PREFIX.length()));
+    }
+
+    List<Path> listSuperseded() throws IOException {
+        return Directories.listChildren(root).stream()
+                .filter(child -> child.getFileName().toString().matches(SUPERSEDED_PREFIX + "\\d{1,18}"))
+                .toList();
+    }
+
     Path getDamageMarker() {
         return root.resolve(DAMAGE_MARKER_NAME);
     }
@@ -55,6 +70,7 @@ public record PartitionPaths(Path root) {
                 .filter(child -> {
                     String name = child.getFileName().toString();
                     return name.startsWith(OUTGOING_PREFIX)
+                            || name.startsWith(SUPERSEDED_PREFIX)
                             || name.equals(INCOMING_NAME)
                             || name.equals(CATCH_UP_NAME)
                             || (name.startsWith(STORE_PREFIX) && !child.equals(getStore(storeNumber)));
@@ -81,6 +97,9 @@ public record PartitionPaths(Path root) {
                 DAMAGE_MARKER_NAME,
                 PURGE_MARKER_NAME));
         Arrays.stream(ReplicaFlag.values()).map(ReplicaFlagFiles::getFileName).forEach(retainedNames::add);
+        listSuperseded().stream()
+                .filter(directory -> getSupersededNumber(directory) < storeNumber)
+                .forEach(directory -> retainedNames.add(directory.getFileName().toString()));
         Directories.deleteChildrenExcept(root, retainedNames);
     }
 }

@@ -34,6 +34,7 @@ public final class PartitionStore implements CheckpointContent, AutoCloseable {
     private final StoreVerifier verifier;
     private final StoreTransfers transfers;
     private final StorePurge purge;
+    private final StoreReconciliation reconciliation;
     private volatile boolean startsChecksums;
 
     PartitionStore(int partition, PartitionPaths paths, StoreContext context, boolean wasDamaged) throws IOException {
@@ -53,6 +54,7 @@ public final class PartitionStore implements CheckpointContent, AutoCloseable {
         verifier = new StoreVerifier(paths, files, snapshots, damageRecord);
         transfers = new StoreTransfers(paths, context, files, damageRecord, snapshots, verifier);
         purge = new StorePurge(partition, paths, context, files);
+        reconciliation = new StoreReconciliation(files, snapshots, transfers, new SupersededStores(paths, context));
         damageRecord.verifyMarker(verifier::verifyChecksums);
     }
 
@@ -70,6 +72,10 @@ public final class PartitionStore implements CheckpointContent, AutoCloseable {
 
     public StorePurge getPurge() {
         return purge;
+    }
+
+    public StoreReconciliation getReconciliation() {
+        return reconciliation;
     }
 
     public ReplicaFlagFiles getFlagFiles() {

@@ -7,6 +7,7 @@ import com.nivaro.velocity.storage.file.DiskReserve;
 import com.nivaro.velocity.storage.file.IoErrorKind;
 import com.nivaro.velocity.storage.file.Pacer;
 import com.nivaro.velocity.storage.file.UndecodableContentException;
+import com.nivaro.velocity.storage.history.segment.Completeness;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -58,6 +59,7 @@ public final class StoreTransfers {
         this.verifier = verifier;
         sender = new CheckpointSender(
                 partition,
+                paths,
                 this::isSuitableSender,
                 digest ->
                         paths.getDigestFiles(files.getManifest().storeNumber()).containsDigest(digest),
@@ -80,6 +82,11 @@ public final class StoreTransfers {
     /** Returns the lowest log index of a checkpoint that the last receiver has accepted. Does not block. */
     public long getRequestedIndex() {
         return requestedIndex;
+    }
+
+    /** Makes {@link #getRequestedIndex} at least {@code index}, so that the replica takes a checkpoint. */
+    void requestCheckpoint(long index) {
+        requestedIndex = Math.max(requestedIndex, index);
     }
 
     /** Runs {@code send}, and verifies the store if either end has found the files damaged. */
@@ -135,7 +142,7 @@ public final class StoreTransfers {
     /** Verifies the incoming files whose names {@code newNames} accepts, and replaces the store without loading them. */
     public void installIncoming(long minimumIndex, Predicate<String> newNames) throws IOException {
         FileVerifier.verifyFiles(paths.getIncoming(), partition, newNames, new Pacer(Long.MAX_VALUE));
-        installReceived(minimumIndex, _ -> true);
+        installReceived(minimumIndex, false, _ -> true);
     }
 
     /**
@@ -146,6 +153,11 @@ public final class StoreTransfers {
      */
     public <T extends @Nullable Object> T installReceived(long minimumIndex, CheckpointContent.Loader<T> loader)
             throws IOException {
+        return installReceived(minimumIndex, true, loader);
+    }
+
+    private <T extends @Nullable Object> T installReceived(
+            long minimumIndex, boolean keepsRecords, CheckpointContent.Loader<T> loader) throws IOException {
         return files.runReplacement(previous -> {
             long requiredIndex = Math.max(minimumIndex, previous.getIndex());
             long index = FileVerifier.readLogIndex(paths.getIncoming(), partition);
@@ -156,9 +168,16 @@ public final class StoreTransfers {
             List<Path> supersededPaths = new QuarantinedStores(partition, paths).listSuperseded(index);
             T result;
             try {
-                result = files.loadAndCommit(moveIncoming(previous.storeNumber() + 1), loader);
-            } catch (DamagedStoreException | UndecodableContentException failure) {
-                receiver.recordLoadFailure();
+                Manifest next = moveIncoming(previous.storeNumber() + 1);
+                if (keepsRecords && mayHaveLastRecords(previous, next)) {
+                    new SupersededStores(paths, context).addStore(previous);
+                }
+                result = files.loadAndCommit(next, loader);
+            } catch (IOException failure) {
+                if (failure instanceof DamagedStoreException || failure instanceof UndecodableContentException) {
+                    receiver.recordLoadFailure();
+                }
+                discardQuietly(paths.getSuperseded(previous.storeNumber()));
                 throw failure;
             }
             receiver.recordInstallation();
@@ -189,6 +208,15 @@ public final class StoreTransfers {
         boolean isDoubtful = flags.contains(ReplicaFlag.DISPUTED) || damageRecord.hasDamage();
         return !flags.contains(ReplicaFlag.OUTVOTED)
                 && !(isDoubtful && request.substituteEpoch().isPresent());
+    }
+
+    /** Returns whether the present store may have records that the copy lacks. Those of a diverged replica are no repair. */
+    private boolean mayHaveLastRecords(Manifest previous, Manifest next) {
+        Set<ReplicaFlag> flags = new ReplicaFlagFiles(paths.root()).readFlags();
+        return previous.checkpoint() != null
+                && next.history().segments().completeness() != Completeness.PROVEN
+                && !flags.contains(ReplicaFlag.OUTVOTED)
+                && !flags.contains(ReplicaFlag.DISPUTED);
     }
 
     /** Makes the incoming files the store {@code storeNumber}, and returns its manifest. */

@@ -4,7 +4,6 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.storage.history.segment.SegmentState;
 import java.io.IOException;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,11 +16,7 @@ import org.jspecify.annotations.Nullable;
 record TailOffer(boolean confirmsBase, StoredCheckpoint checkpoint, SegmentState segments, long purgedOffset) {
     /** Returns null if the sender offers only files. */
     static @Nullable TailOffer receiveOffer(TransferStream stream) throws IOException {
-        var content = new ByteWriter();
-        while (stream.receiveBoolean()) {
-            content.writeBytes(stream.receiveMessage());
-        }
-        var in = new ByteReader(content.toByteArray());
+        var in = new ByteReader(stream.receiveParts());
         return in.hasRemaining()
                 ? new TailOffer(in.readBoolean(), StoredCheckpoint.read(in), SegmentState.read(in), in.readCounter())
                 : null;
@@ -35,11 +30,6 @@ record TailOffer(boolean confirmsBase, StoredCheckpoint checkpoint, SegmentState
             offer.segments.write(content);
             content.writeVarLong(offer.purgedOffset);
         }
-        for (int offset = 0; offset < content.getSize(); offset += TransferStream.BLOCK_BYTES) {
-            stream.sendBoolean(true);
-            stream.sendMessage(Arrays.copyOfRange(
-                    content.getArray(), offset, Math.min(content.getSize(), offset + TransferStream.BLOCK_BYTES)));
-        }
-        stream.sendBoolean(false);
+        stream.sendParts(content);
     }
 }

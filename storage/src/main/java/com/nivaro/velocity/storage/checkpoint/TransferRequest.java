@@ -34,8 +34,8 @@ record TransferRequest(
         this(minimumIndex, tailStart, baseDigest, substituteEpoch, tailStart != null);
     }
 
-    static TransferRequest receiveRequest(TransferStream stream) throws IOException {
-        var in = new ByteReader(stream.receiveMessage());
+    static TransferRequest decodeRequest(byte[] message) throws IOException {
+        var in = new ByteReader(message);
         int version = in.readByte();
         if (version < FILES_VERSION || version > PROVING_VERSION) {
             throw new IOException("transfer request has version=%s, expected %s to %s"

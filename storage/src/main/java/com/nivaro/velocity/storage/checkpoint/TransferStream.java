@@ -13,6 +13,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.Arrays;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +52,24 @@ public final class TransferStream {
         output.writeInt(Hashes.computeCrc32c(message, length));
         output.write(message, 0, length);
         output.flush();
+    }
+
+    /** Sends content of any size, also none. */
+    void sendParts(ByteWriter content) throws IOException {
+        for (int offset = 0; offset < content.getSize(); offset += BLOCK_BYTES) {
+            sendBoolean(true);
+            sendMessage(
+                    Arrays.copyOfRange(content.getArray(), offset, Math.min(content.getSize(), offset + BLOCK_BYTES)));
+        }
+        sendBoolean(false);
+    }
+
+    byte[] receiveParts() throws IOException {
+        var content = new ByteWriter();
+        while (receiveBoolean()) {
+            content.writeBytes(receiveMessage());
+        }
+        return content.toByteArray();
     }
 
     void sendBoolean(boolean value) throws IOException {

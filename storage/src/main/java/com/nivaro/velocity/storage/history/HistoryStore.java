@@ -21,6 +21,7 @@ import com.nivaro.velocity.storage.history.segment.IndexEntrySink;
 import com.nivaro.velocity.storage.history.segment.RecentBlock;
 import com.nivaro.velocity.storage.history.segment.Segment;
 import com.nivaro.velocity.storage.history.segment.SegmentAppender;
+import com.nivaro.velocity.storage.history.segment.SegmentKind;
 import com.nivaro.velocity.storage.history.segment.SegmentState;
 import com.nivaro.velocity.storage.history.segment.SegmentStore;
 import java.io.IOException;
@@ -79,6 +80,11 @@ public final class HistoryStore implements AutoCloseable {
     /** Passes records to {@code appender} in the order of their puts. */
     public interface RecordSource {
         void addRecords(SegmentAppender appender) throws IOException;
+    }
+
+    /** Passes a stored record, or others in its place, to {@code appender}. The array starts with the key, directly followed by the value. */
+    public interface RecordCopier {
+        void copyRecord(SegmentAppender appender, byte[] array, int keyLength, int valueLength) throws IOException;
     }
 
     /** Reads the content of no file, so it takes the same time for any number of records. */
@@ -231,6 +237,47 @@ public final class HistoryStore implements AutoCloseable {
         appendRecords(
                 source, expiry.logTime(), rules::shouldSeal, rules::markIfShortened, rules::shouldDrop, committer);
         eventCompaction.setRules(rules);
+    }
+
+    /** Appends records that earlier checkpoints should have had. */
+    public void appendRepairs(RecordSource source, long logTime, Committer committer) throws IOException {
+        appendRecords(source, logTime, _ -> false, UnaryOperator.identity(), _ -> false, committer);
+    }
+
+    /** Replaces the permanent segments, except migrated ones, by what {@code copier} makes of their records and what {@code rest} adds. */
+    public void rewritePermanentRecords(RecordCopier copier, RecordSource rest, long logTime, Committer committer)
+            throws IOException {
+        List<Segment> sources = state.segments().segments().stream()
+                .filter(segment ->
+                        segment.kind() == SegmentKind.PERMANENT && segment.createdTime() != Segment.UNKNOWN_TIME)
+                .toList();
+        RecordSource source = appender -> {
+            for (Segment segment : sources) {
+                segments.scanSegment(
+                        segment.id(),
+                        (_, array, keyLength, valueLength) -> {
+                            copier.copyRecord(appender, array, keyLength, valueLength);
+                            return true;
+                        },
+                        resources.appendPacer);
+            }
+            rest.addRecords(appender);
+        };
+        appendRecords(
+                source,
+                logTime,
+                segment -> segment.kind() == SegmentKind.PERMANENT,
+                UnaryOperator.identity(),
+                _ -> false,
+                committer);
+        for (Segment segment : sources) {
+            dropRelocatedSegment(segment.id(), committer);
+        }
+    }
+
+    /** Records that the store, whose checkpoint has {@code checkpointIndex}, has every record of its log. */
+    public void markProven(long checkpointIndex, Committer committer) throws IOException {
+        commitSegments(segments.prepareProven(checkpointIndex), committer);
     }
 
     /** Appends key state, which changes no segment of another kind. */

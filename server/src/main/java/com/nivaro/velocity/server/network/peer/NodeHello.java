@@ -13,6 +13,8 @@ import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.metadata.ClusterView;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /**
@@ -35,6 +37,7 @@ public final class NodeHello {
     private final byte[] fingerprint;
     private final ClusterView view;
     private final UnlistedPeers unlistedPeers;
+    private final Map<Integer, FeatureRange> supportedLevelsByNodeId = new ConcurrentHashMap<>();
 
     /** For a node that has no metadata yet. */
     public NodeHello(NodeConfig config, byte[] fingerprint) {
@@ -50,6 +53,12 @@ public final class NodeHello {
 
     public UnlistedPeers getUnlistedPeers() {
         return unlistedPeers;
+    }
+
+    /** Returns whether the last handshake from {@code nodeId} was of a build that supports {@code level}. */
+    public boolean hasShownSupport(int nodeId, int level) {
+        FeatureRange range = supportedLevelsByNodeId.get(nodeId);
+        return range != null && range.supportsLevel(level);
     }
 
     public ByteWriter createFrame(Hello hello, int targetNodeId) {
@@ -164,6 +173,7 @@ public final class NodeHello {
         }
         FeatureRange senderRange = FeatureRange.read(frame);
         FeatureLevels senderLevels = FeatureLevels.read(frame);
+        supportedLevelsByNodeId.put(senderId, senderRange);
         // A node that copies the metadata has no levels yet, and checks those that it receives.
         if (role != Hello.Role.METADATA_COPY) {
             requireSupport(senderId, senderRange, view.getState().featureLevels());

@@ -102,6 +102,11 @@ public record SegmentState(
                 logIndex < 0 ? Completeness.PROVEN : Completeness.CHECKSUMMED);
     }
 
+    /** Returns this state, which has checksums, as that of a store with every record of its log. */
+    SegmentState markProven() {
+        return new SegmentState(nextFileId, segments, dictionaries, endOffsets, Completeness.PROVEN);
+    }
+
     public @Nullable Segment findSegment(long id) {
         return findById(segments, Segment::id, id);
     }

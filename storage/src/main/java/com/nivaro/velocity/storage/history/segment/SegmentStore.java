@@ -91,6 +91,12 @@ public final class SegmentStore implements Closeable {
         prepared = prepared.startChecksums(checkpointIndex);
     }
 
+    /** Prepares {@link Completeness#PROVEN}, for the records of the checkpoint with {@code checkpointIndex}. */
+    public SegmentState prepareProven(long checkpointIndex) {
+        prepared = prepared.startChecksums(checkpointIndex).markProven();
+        return prepared;
+    }
+
     /**
      * Reads back what has been appended since {@code previous} was published, and returns the sum of the hashes of those records.
      * Only one append may lie between.
