@@ -1,7 +1,7 @@
 package com.nivaro.velocity.processor.aggregate;
 
 import com.nivaro.velocity.processor.definition.AggregateDefinition;
-import com.nivaro.velocity.processor.definition.StreamDefinition;
+import com.nivaro.velocity.processor.definition.KeyDefinition;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,18 +15,23 @@ public record AggregateMemory(String stream, String key, AggregateDefinition agg
     /** Its work does not grow with the state. */
     public static List<AggregateMemory> listAggregates(PartitionWindows windows) {
         List<AggregateMemory> memories = new ArrayList<>();
-        for (StreamDefinition stream : windows.getSchema().getStreams()) {
-            for (KeyWindows key : windows.listWindows(stream.id())) {
-                long[] bytesByAggregate = key.getResults().estimateBytes();
-                long keyCount = key.getColumns().getStore().getKeyCount();
-                for (AggregateDefinition aggregate : key.getDefinition().aggregates()) {
-                    long bytes = bytesByAggregate[
-                            key.getDefinition().aggregateNames().indexOf(aggregate.name())];
-                    memories.add(new AggregateMemory(
-                            stream.name(), key.getDefinition().name(), aggregate, bytes, keyCount));
-                }
-            }
-        }
+        windows.listCurrentWindows().forEach(key -> memories.addAll(listAggregates(windows, key)));
         return memories;
+    }
+
+    static List<AggregateMemory> listAggregates(PartitionWindows windows, KeyWindows key) {
+        KeyDefinition definition = key.getDefinition();
+        String streamName =
+                windows.getSchema().getStreams().get(definition.streamId()).name();
+        long[] bytesByAggregate = key.getResults().estimateBytes();
+        long keyCount = key.getColumns().getStore().getKeyCount();
+        return definition.aggregates().stream()
+                .map(aggregate -> new AggregateMemory(
+                        streamName,
+                        definition.name(),
+                        aggregate,
+                        bytesByAggregate[definition.aggregateNames().indexOf(aggregate.name())],
+                        keyCount))
+                .toList();
     }
 }

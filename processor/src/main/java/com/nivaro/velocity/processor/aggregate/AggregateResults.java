@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -120,6 +121,12 @@ public final class AggregateResults {
             }
         }
         return incomplete;
+    }
+
+    /** Returns whether {@link #listIncompleteAggregates} has an element. */
+    public boolean hasIncompleteAggregate(long asOf) {
+        return IntStream.range(0, aggregates.length)
+                .anyMatch(index -> !areComplete(clocksByAggregate[index], coveragesByAggregate[index], asOf));
     }
 
     /** Writes the {@code aggregates} encoding. */

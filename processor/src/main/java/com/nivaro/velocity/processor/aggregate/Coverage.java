@@ -78,7 +78,7 @@ public final class Coverage {
         return isDamaged;
     }
 
-    public void markDamaged() {
+    void markDamaged() {
         isDamaged = true;
     }
 

@@ -8,6 +8,7 @@ import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.schema.AggregateHistory;
 import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.window.ReplicaClock;
 import com.nivaro.velocity.processor.window.WindowStore;
 import com.nivaro.velocity.processor.window.record.RecordSnapshots;
 import com.nivaro.velocity.protocol.Limits;
@@ -38,6 +39,14 @@ public final class PartitionWindows implements AutoCloseable {
     private static final double MAX_FILL_RATIO = 0.75;
 
     private static final long FILL_CHECK_INTERVAL_MILLIS = 1000;
+
+    /** Periodic work visits this many key names at a time, in turn. */
+    private static final int KEY_NAMES_PER_STEP = 16;
+
+    private final ReplicaClock clock = new ReplicaClock();
+
+    /** The stores with a table near its largest number of keys. */
+    private final Set<WindowStore> fullStores = new HashSet<>();
 
     private final int partitionCount;
     private final long hashSeed;
@@ -74,7 +83,15 @@ public final class PartitionWindows implements AutoCloseable {
     private KeyWindows[] currentWindows = {};
 
     private long fillCheckTime;
-    private boolean hasFullTable;
+    private int fillCheckIndex;
+    private int sweepIndex;
+
+    /** The key names that sweeps must visit before they return to one that had more work. */
+    private int dueSweepCount;
+
+    private long rewindCompletionTime;
+    private long rewindChangeCount;
+    private long damageCount;
     private Supplier<Tombstones> tombstoneSource = () -> Tombstones.EMPTY;
     private @Nullable OfflineOutput offlineOutput;
 
@@ -137,6 +154,7 @@ public final class PartitionWindows implements AutoCloseable {
         for (int index = 0; index < currentWindows.length; index++) {
             KeyWindows key = currentWindows[index];
             plainKeys[index] = PlainKey.create(key);
+            key.getColumns().getStore().shareClock(clock);
             indexByLayout[key.getDefinition().streamId()][key.getLayoutId()] = index;
         }
     }
@@ -281,7 +299,29 @@ public final class PartitionWindows implements AutoCloseable {
 
     /** Returns whether a table was near its largest number of keys at a recent log time. */
     public boolean hasFullTable() {
-        return hasFullTable;
+        return !fullStores.isEmpty();
+    }
+
+    /** Returns the time from which no aggregate lacks events because log time was set back. */
+    public long getRewindCompletionTime() {
+        if (rewindChangeCount != clock.getChangeCount()) {
+            rewindChangeCount = clock.getChangeCount();
+            rewindCompletionTime = Arrays.stream(currentWindows)
+                    .mapToLong(key -> key.getColumns().getStore().getLatestCompletionTime())
+                    .max()
+                    .orElse(0);
+        }
+        return rewindCompletionTime;
+    }
+
+    public void markDamaged(Coverage coverage) {
+        coverage.markDamaged();
+        damageCount++;
+    }
+
+    /** Returns a number that changes with the schema, and with everything else that can make a complete column incomplete. */
+    public long getColumnChangeCount() {
+        return clock.getChangeCount() + damageCount;
     }
 
     /** Returns the current windows of a stream, by key index. */
@@ -484,12 +524,17 @@ public final class PartitionWindows implements AutoCloseable {
         rules.limitStartTimes(time);
         if (offlineOutput == null && Math.abs(time - fillCheckTime) >= FILL_CHECK_INTERVAL_MILLIS) {
             fillCheckTime = time;
-            hasFullTable = Arrays.stream(currentWindows)
-                    .anyMatch(key -> key.getColumns().getStore().getFillRatio() >= MAX_FILL_RATIO);
+            for (int count = countKeyNamesPerStep(); count > 0; count--) {
+                fillCheckIndex = (fillCheckIndex + 1) % currentWindows.length;
+                WindowStore store = getStore(fillCheckIndex);
+                if (store.getFillRatio() >= MAX_FILL_RATIO) {
+                    fullStores.add(store);
+                } else {
+                    fullStores.remove(store);
+                }
+            }
         }
-        for (KeyWindows keyWindows : currentWindows) {
-            keyWindows.getColumns().getStore().setLogTime(time);
-        }
+        clock.setLogTime(time);
     }
 
     /** See {@code PartitionState#makeOffline}. */
@@ -505,10 +550,10 @@ public final class PartitionWindows implements AutoCloseable {
         return offlineOutput;
     }
 
-    /** See {@link WindowStore#setReadTime}. */
+    /** Calls {@link WindowStore#setReadTime} for the key names of the next {@link #sweep}. */
     public void setReadTime(long time) {
-        for (KeyWindows keyWindows : currentWindows) {
-            keyWindows.getColumns().getStore().setReadTime(time);
+        for (int step = 0; step < countKeyNamesPerStep(); step++) {
+            getStore((sweepIndex + step) % currentWindows.length).setReadTime(time);
         }
     }
 
@@ -523,10 +568,12 @@ public final class PartitionWindows implements AutoCloseable {
     public boolean sweep(long logTime) {
         boolean isBehind = offlineOutput == null && snapshots.writeSlice(logTime);
         isBehind |= recentValues.sweep(logTime);
-        for (KeyWindows keyWindows : currentWindows) {
-            isBehind |= keyWindows.getColumns().getStore().sweep(logTime);
+        for (int count = countKeyNamesPerStep(); count > 0; count--) {
+            dueSweepCount =
+                    getStore(sweepIndex).sweep(logTime) ? currentWindows.length : Math.max(0, dueSweepCount - 1);
+            sweepIndex = (sweepIndex + 1) % currentWindows.length;
         }
-        return isBehind;
+        return isBehind || dueSweepCount > 0;
     }
 
     public long getKeyCount() {
@@ -543,6 +590,14 @@ public final class PartitionWindows implements AutoCloseable {
         for (KeyWindows keyWindows : currentWindows) {
             keyWindows.close();
         }
+    }
+
+    private int countKeyNamesPerStep() {
+        return Math.min(KEY_NAMES_PER_STEP, currentWindows.length);
+    }
+
+    private WindowStore getStore(int windowsIndex) {
+        return currentWindows[windowsIndex].getColumns().getStore();
     }
 
     private void changeColumns(Schema next, int entryIndex) {

@@ -14,7 +14,7 @@ import com.nivaro.velocity.processor.format.SizePrefix;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.ApplyProgress;
 import com.nivaro.velocity.processor.state.PartitionComponents;
-import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.SchemaProgress;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -165,11 +165,8 @@ public final class SchemaApplier {
         if (!definition.isSecondary() || !key.getColumns().canCombineWithOtherEvents(coverage)) {
             return EventStatistics.NO_TIME;
         }
-        return windows.getTombstones().listEntries().stream()
-                .filter(entry -> entry.tombstone().streamId() == definition.streamId())
-                .mapToLong(entry -> entry.logTime() + Limits.MAX_FUTURE_MILLIS)
-                .max()
-                .orElse(EventStatistics.NO_TIME);
+        long erasedTime = windows.computeErasedTimes()[definition.streamId()];
+        return erasedTime == SchemaProgress.NO_ERASURE ? EventStatistics.NO_TIME : erasedTime;
     }
 
     /** Returns the time up to which the stream's retention may have deleted events. */

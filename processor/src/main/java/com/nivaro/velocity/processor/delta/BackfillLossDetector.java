@@ -52,7 +52,7 @@ public final class BackfillLossDetector {
 
     public void checkAddedColumn(Coverage coverage) {
         if (!skippedSources.isEmpty()) {
-            coverage.markDamaged();
+            windows.markDamaged(coverage);
         }
     }
 
@@ -70,7 +70,7 @@ public final class BackfillLossDetector {
         skippedSources.or(BitSet.valueOf(metadata.readSizedBytes()));
         for (Coverage coverage : windows.listSecondaryCoverages()) {
             if (metadata.readBoolean()) {
-                coverage.markDamaged();
+                windows.markDamaged(coverage);
             }
             for (int source = 0; source < partitionCount; source++) {
                 coverage.setBackfillSequence(source, metadata.readVarLong());
@@ -79,6 +79,6 @@ public final class BackfillLossDetector {
     }
 
     private void markColumns(Predicate<Coverage> isDamaged) {
-        windows.listSecondaryCoverages().stream().filter(isDamaged).forEach(Coverage::markDamaged);
+        windows.listSecondaryCoverages().stream().filter(isDamaged).forEach(windows::markDamaged);
     }
 }

@@ -97,13 +97,7 @@ public record TimeSteps(PartitionComponents components) {
 
     /** Returns the time from which no aggregate lacks events because log time was set back. */
     public long getCompletionTime() {
-        long time = 0;
-        for (StreamDefinition stream : components.getSchema().getStreams()) {
-            for (KeyWindows key : components.windows().listWindows(stream.id())) {
-                time = Math.max(time, key.getColumns().getStore().getLatestCompletionTime());
-            }
-        }
-        return time;
+        return components.windows().getRewindCompletionTime();
     }
 
     void writeCheckpoint(ByteWriter metadata) {

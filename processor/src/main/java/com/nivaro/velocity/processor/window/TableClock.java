@@ -76,7 +76,7 @@ public final class TableClock {
         changeListener = listener;
     }
 
-    TimeWindow getWindow() {
+    public TimeWindow getWindow() {
         return window;
     }
 

@@ -29,8 +29,11 @@ public final class WindowStore implements AutoCloseable {
     /** The entries that an edge of a table passes in one step, which takes about 50 microseconds. */
     private static final int SLICE_ENTRY_COUNT = 1024;
 
-    /** Most aggregate tables are empty, so visiting each of them is the main cost of a sweep. */
+    /** Most aggregate tables have no work, so visiting each of them is the main cost of a sweep. */
     private static final long TABLE_SWEEP_INTERVAL_MILLIS = 50;
+
+    /** A store with more tables sweeps them less often. */
+    private static final int TABLES_PER_INTERVAL = 16;
 
     private final Hasher64 hasher;
     private final int columnCount;
@@ -48,7 +51,7 @@ public final class WindowStore implements AutoCloseable {
     private boolean isTableSweepBehind;
     private int prefetchCount;
 
-    private long logTime = Long.MIN_VALUE;
+    private ReplicaClock replicaClock = new ReplicaClock();
     private long readTime = Long.MIN_VALUE;
     private long earlierWindowMillis;
     private boolean keepsExpiredEntries;
@@ -81,6 +84,11 @@ public final class WindowStore implements AutoCloseable {
         records = keyRecords;
     }
 
+    public void shareClock(ReplicaClock clock) {
+        replicaClock = clock;
+        clock.changeCount++;
+    }
+
     /** Returns a queue that is empty between the calls of this store. */
     public Prefetcher getPrefetcher() {
         return prefetcher;
@@ -107,6 +115,7 @@ public final class WindowStore implements AutoCloseable {
     public void setKeepsExpiredEntries(boolean keepsEntries) {
         keepsExpiredEntries = keepsEntries;
         clockChangeCount++;
+        replicaClock.changeCount++;
         Arrays.stream(tables).forEach(table -> table.setKeepsExpiredEntries(keepsEntries));
         Arrays.stream(otherTables).forEach(table -> table.setKeepsExpiredEntries(keepsEntries));
     }
@@ -121,7 +130,7 @@ public final class WindowStore implements AutoCloseable {
      */
     public void beginEarlierReads(long windowMillis, long currentLogTime) {
         earlierWindowMillis = windowMillis;
-        logTime = currentLogTime;
+        setLogTime(currentLogTime);
     }
 
     public void endEarlierReads() {
@@ -191,7 +200,7 @@ public final class WindowStore implements AutoCloseable {
             throw new IllegalStateException("eventTime=%s exceeds %s".formatted(eventTime, Descriptor.MAX_TIME));
         }
         beginAccess();
-        this.logTime = logTime;
+        setLogTime(logTime);
         if (totals != null) {
             Arrays.fill(totals, 0, 2 * columnCount, 0);
         }
@@ -205,7 +214,7 @@ public final class WindowStore implements AutoCloseable {
      * that time leave the totals for reads at the clock's time alone.
      */
     public void setLogTime(long time) {
-        logTime = time;
+        replicaClock.logTime = time;
     }
 
     /** Announces the {@code asOf} of coming reads, for {@link #sweep} to prepare. It affects no result. */
@@ -225,6 +234,7 @@ public final class WindowStore implements AutoCloseable {
     public void read(WindowKey key, long asOf, long[] totals) {
         beginAccess();
         Arrays.fill(totals, 0, 2 * columnCount, 0);
+        long logTime = replicaClock.logTime;
         if (earlierWindowMillis > 0) {
             for (WindowTable table : tables) {
                 if (table.getWindowMillis() == earlierWindowMillis) {
@@ -246,7 +256,9 @@ public final class WindowStore implements AutoCloseable {
      */
     public boolean sweep(long logTime) {
         boolean isBehind = sweepWindows(logTime);
-        if (isTableSweepBehind || Math.abs(logTime - tableSweepTime) >= TABLE_SWEEP_INTERVAL_MILLIS) {
+        if (isTableSweepBehind
+                || Math.abs(logTime - tableSweepTime)
+                        >= TABLE_SWEEP_INTERVAL_MILLIS * (1 + usedTables.size() / TABLES_PER_INTERVAL)) {
             tableSweepTime = logTime;
             isTableSweepBehind = false;
             for (AggregateTable table : usedTables) {
@@ -358,6 +370,7 @@ public final class WindowStore implements AutoCloseable {
         List<TableClock> clocks = listClocks();
         Runnable listener = () -> {
             clockChangeCount++;
+            replicaClock.changeCount++;
             latestCompletionTime = clocks.stream()
                     .mapToLong(TableClock::getCompletionTime)
                     .max()
@@ -381,7 +394,7 @@ public final class WindowStore implements AutoCloseable {
 
     private boolean sweepWindows(long logTime) {
         requireOpen();
-        this.logTime = logTime;
+        setLogTime(logTime);
         boolean isBehind = false;
         for (WindowTable table : tables) {
             isBehind |= table.sweepSlice(logTime, Math.max(logTime, readTime));

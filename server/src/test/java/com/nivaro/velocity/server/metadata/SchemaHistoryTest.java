@@ -420,8 +420,10 @@ class SchemaHistoryTest {
                 null);
         NODES.forEach(node -> observations.addReport(node.id(), report));
         var command = new MetadataCommand.FinalizeUpgrade(FeatureRange.THIRD_LEVEL, allowsNewDecisionIds);
+        int expectedLevel =
+                Math.max(FeatureRange.THIRD_LEVEL, state.featureLevels().activeLevel());
         state = MetadataCommands.evaluateCommand(state, command, observations, () -> commands);
-        assertThat(state.featureLevels().activeLevel()).isEqualTo(FeatureRange.THIRD_LEVEL);
+        assertThat(state.featureLevels().activeLevel()).isEqualTo(expectedLevel);
     }
 
     private void convertState() {

@@ -173,6 +173,9 @@ public final class RecordStore implements KeyRecords {
     /** Returns the memory that the column's table uses, and its share of the records with their keys and index. */
     public long estimateBytes(RecordColumn column) {
         Section section = column.section();
+        if (section.storedBytes == 0) {
+            return column.table().getUsedBytes();
+        }
         long contentBytes = 0;
         for (Section stored : liveSections) {
             contentBytes += stored.storedBytes;
