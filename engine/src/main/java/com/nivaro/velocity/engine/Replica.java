@@ -20,6 +20,7 @@ import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
+import com.nivaro.velocity.protocol.upgrade.Feature;
 import com.nivaro.velocity.raft.RaftReplica;
 import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.quorum.Membership;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 /** One partition on one node: joins its replication, state, writes, reads and deltas, and polls them in order. */
 final class Replica extends ShardRaftHost implements ReplicaState.Listener, AutoCloseable {
     private static final long SERVING_STALENESS_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Near the memory budget, the records of the windows are compacted this often. */
+    private static final long COMPACTION_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(5);
 
     private final ShardDeltas shardDeltas;
     private final TrackedStorage storage;
@@ -44,6 +48,7 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
     private final ObjLongConsumer<CommandLog> digestListener;
 
     private ReadQueue reads;
+    private long nextCompactionNanos = Long.MIN_VALUE;
     private long proposalDeadlineNanos;
     private long appliedBytes;
 
@@ -140,12 +145,23 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
             if (context.clock().isKnown()) {
                 getState().setReadTime(context.clock().getTimeMillis());
             }
+            maintainWindows(nowNanos);
             if (getState().sweep()) {
                 requestMaintenance();
                 return nowNanos;
             }
         }
         return deadline;
+    }
+
+    private void maintainWindows(long nowNanos) {
+        if (context.host().getFeatureGate().isActive(Feature.STORED_TIME_SAMPLES)) {
+            getState().enableStoredTimeSamples();
+        }
+        if (nowNanos >= nextCompactionNanos && context.host().isNearMemoryBudget()) {
+            nextCompactionNanos = nowNanos + COMPACTION_INTERVAL_NANOS;
+            getState().requestWindowCompaction();
+        }
     }
 
     /** Returns whether a request may be waiting for something that changes without input to this replica. */

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.processor;
 
 import com.nivaro.velocity.processor.aggregate.AggregateMemory;
+import com.nivaro.velocity.processor.aggregate.AggregateMemoryCache;
 import com.nivaro.velocity.processor.aggregate.OfflineOutput;
 import com.nivaro.velocity.processor.aggregate.RecentValues;
 import com.nivaro.velocity.processor.aggregate.WindowInputLog;
@@ -31,9 +32,9 @@ import com.nivaro.velocity.processor.request.PreparedArchiveReport;
 import com.nivaro.velocity.processor.request.PreparedRead;
 import com.nivaro.velocity.processor.request.PreparedWrite;
 import com.nivaro.velocity.processor.request.ReadRequests;
+import com.nivaro.velocity.processor.request.ReadinessTracker;
 import com.nivaro.velocity.processor.request.RequestValidator;
 import com.nivaro.velocity.processor.request.RestoreAcceptance;
-import com.nivaro.velocity.processor.request.SchemaProgressRead;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.ArchiveProgress;
 import com.nivaro.velocity.processor.state.CheckpointCut;
@@ -70,6 +71,8 @@ public final class PartitionState implements AutoCloseable {
     private final EntryApplier applier;
     private final HeldAnswers heldAnswers;
     private final PurgeBounds purgeBounds;
+    private final ReadinessTracker readiness;
+    private final AggregateMemoryCache aggregateMemory;
     private RequestValidator validator;
     private ReadRequests reads;
     private DeltaEstimator deltaEstimator;
@@ -100,6 +103,9 @@ public final class PartitionState implements AutoCloseable {
         featureParser = new FeatureRequestParser(getSchema());
         StreamAppliers streams = new StreamAppliers(components);
         heldAnswers = new HeldAnswers(components.archivedDecisions());
+        readiness =
+                new ReadinessTracker(components.windows(), components.progress().getHorizon());
+        aggregateMemory = new AggregateMemoryCache(components.windows());
         purgeBounds = new PurgeBounds(components, partitionCount);
         applier =
                 new EntryApplier(components, streams, CommandHandlers.createHandlers(components, streams, heldAnswers));
@@ -235,9 +241,7 @@ public final class PartitionState implements AutoCloseable {
     }
 
     public SchemaReadiness getSchemaReadiness() {
-        return new SchemaProgressRead(
-                        components.windows(), components.progress().getHorizon())
-                .getReadiness(getLogTime());
+        return readiness.getReadiness(getLogTime());
     }
 
     /** Returns whether a decision is refused at {@code timeMillis}, because it reads an incomplete aggregate. */
@@ -480,6 +484,16 @@ public final class PartitionState implements AutoCloseable {
         return new OfflineWindows(components);
     }
 
+    /** Makes {@link #sweep} free all that has expired of the records, and return the gaps between them. */
+    public void requestWindowCompaction() {
+        components.windows().requestCompaction();
+    }
+
+    /** Lets checkpoints have the samples of event times, which release 0.4.0 cannot read. */
+    public void enableStoredTimeSamples() {
+        components.windows().enableStoredTimeSamples();
+    }
+
     /** Makes {@link #sweep} complete a snapshot of the windows without waiting for inputs, which shortens the next start. */
     public void requestWindowSnapshot() {
         components.windows().getSnapshots().requestPass();
@@ -509,7 +523,7 @@ public final class PartitionState implements AutoCloseable {
     }
 
     public List<AggregateMemory> listAggregateMemory() {
-        return AggregateMemory.listAggregates(components.windows());
+        return aggregateMemory.listAggregates();
     }
 
     /** Returns the memory of the values for the retries of feature calls. */

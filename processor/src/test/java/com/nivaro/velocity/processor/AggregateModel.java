@@ -9,8 +9,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +44,25 @@ record AggregateModel(String function, String field, Window window, Filter filte
 
     /** {@code source} is empty for no filter. */
     record Filter(String source, Predicate<Map<String, Object>> matches) {}
+
+    /** Changes only a sliding window that is too long for running totals, or that has a resolution. */
+    AggregateModel shortenWindow(double factor) {
+        Matcher sliding =
+                Pattern.compile("window: (\\d+)ms, resolution: (\\d+)ms").matcher(window.declaration());
+        if (!sliding.matches()) {
+            return this;
+        }
+        long lengthMillis = Long.parseLong(sliding.group(1));
+        long resolutionMillis = Long.parseLong(sliding.group(2));
+        boolean mayBeReplayed = List.of("count", "sum", "avg", "stddev").contains(function)
+                && resolutionMillis == 1
+                && lengthMillis <= TimeUnit.DAYS.toMillis(1);
+        long shorterMillis = Math.max(resolutionMillis, Math.round((double) lengthMillis * factor));
+        return mayBeReplayed
+                ? this
+                : new AggregateModel(
+                        function, field, Window.createSliding(shorterMillis, resolutionMillis), filter, cap);
+    }
 
     String toYaml() {
         return "{function: %s, %s%s%s%s}"

@@ -34,6 +34,7 @@ class PeriodicWorkTest {
             replica.applySchema(pending, TIME);
             PartitionState state = replica.getState();
             assertThat(state.getSchemaReadiness().canSwitch()).isEqualTo(!hasEvent);
+            assertThat(state.getRewindCompletionTime()).isZero();
 
             ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
             long startBytes = threads.getCurrentThreadAllocatedBytes();

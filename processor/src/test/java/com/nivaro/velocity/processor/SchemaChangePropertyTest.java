@@ -42,7 +42,15 @@ class SchemaChangePropertyTest {
 
     @Property(tries = 10, seed = "20270108", shrinking = ShrinkingMode.OFF)
     void completeValuesMatchTheModel(@ForAll long seed) {
-        Scenario scenario = new Scenario(seed);
+        runScenario(new Scenario(seed, false));
+    }
+
+    @Property(tries = 10, seed = "20270110", shrinking = ShrinkingMode.OFF)
+    void windowsThatAreShortenedInPlaceMatchTheModel(@ForAll long seed) {
+        runScenario(new Scenario(seed, true));
+    }
+
+    private static void runScenario(Scenario scenario) {
         try {
             scenario.runScenario();
         } finally {
@@ -57,6 +65,7 @@ class SchemaChangePropertyTest {
         private static final List<String> KEY_NAMES = List.of("card", "device", "card_device");
 
         private final Random random;
+        private final boolean shortensWindows;
         private final int activationStep;
         private final RandomAggregates choices;
         private final List<Version> versions = new ArrayList<>();
@@ -66,7 +75,8 @@ class SchemaChangePropertyTest {
         private final List<byte[]> appendBodies = new ArrayList<>();
         private long clock = Instant.parse("2026-10-31T02:00:00Z").toEpochMilli();
 
-        Scenario(long seed) {
+        Scenario(long seed, boolean shortensWindows) {
+            this.shortensWindows = shortensWindows;
             random = new Random(seed);
             choices = new RandomAggregates(random, Math.floorMod(seed, 3) == 0);
             activationStep = 250 * Math.floorMod(seed, 4);
@@ -108,11 +118,18 @@ class SchemaChangePropertyTest {
 
         private void addVersion(boolean backfills, boolean isLast) {
             List<Map<String, AggregateModel>> models = new ArrayList<>();
+            boolean onlyShortens = shortensWindows && !versions.isEmpty() && random.nextInt(3) > 0;
             for (int key = 0; key < KEY_NAMES.size(); key++) {
                 Map<String, AggregateModel> byName = new TreeMap<>(
                         versions.isEmpty()
                                 ? Map.of()
                                 : versions.getLast().models().get(key));
+                if (onlyShortens) {
+                    byName.replaceAll((_, model) ->
+                            random.nextInt(4) == 0 ? model : model.shortenWindow(random.nextDouble(0.5, 1)));
+                    models.add(byName);
+                    continue;
+                }
                 byName.keySet().removeIf(_ -> random.nextInt(5) == 0);
                 for (int count = 1 + random.nextInt(5); count > 0; count--) {
                     // An aggregate of an earlier version can return, also under another name.

@@ -12,6 +12,7 @@ import java.util.List;
  * @param awaitedAggregates those of a pending version that keep it from serving
  * @param expiries by stream id
  * @param erasedTimes by stream id, the latest time that an erased event can have, or {@link #NO_ERASURE}; empty from release 0.4.0
+ * @param timeSamples by stream id; empty from release 0.4.0
  */
 public record SchemaProgress(
         long version,
@@ -20,7 +21,8 @@ public record SchemaProgress(
         List<Integer> purgedStreamIds,
         List<AwaitedAggregate> awaitedAggregates,
         List<Expiry> expiries,
-        List<Long> erasedTimes) {
+        List<Long> erasedTimes,
+        List<TimeSample> timeSamples) {
     public static final long NO_ERASURE = -1;
     /** The {@code completionTime} of an aggregate that time alone does not complete, or whose sources are not known yet. */
     public static final long NEVER = Long.MAX_VALUE;
@@ -98,6 +100,17 @@ public record SchemaProgress(
         }
     }
 
+    /** The times of evenly spaced events among the last {@code eventCount} of one stream. */
+    public record TimeSample(long eventCount, List<Long> times) {
+        public static TimeSample read(ByteReader reader) {
+            return new TimeSample(reader.readCounter(), reader.readList(ByteReader::readCounter));
+        }
+
+        public void write(ByteWriter writer) {
+            writer.writeVarLong(eventCount).writeList(times, (time, out) -> out.writeVarLong(time));
+        }
+    }
+
     public static SchemaProgress read(ByteReader reader) {
         return new SchemaProgress(
                 reader.readVarLong(),
@@ -106,7 +119,8 @@ public record SchemaProgress(
                 reader.readList(ByteReader::readVarInt),
                 reader.readList(AwaitedAggregate::read),
                 reader.readList(Expiry::read),
-                reader.hasRemaining() ? reader.readList(ByteReader::readSignedVarLong) : List.of());
+                reader.hasRemaining() ? reader.readList(ByteReader::readSignedVarLong) : List.of(),
+                reader.hasRemaining() ? reader.readList(TimeSample::read) : List.of());
     }
 
     public void write(ByteWriter writer) {
@@ -114,6 +128,7 @@ public record SchemaProgress(
         writer.writeList(purgedStreamIds, (streamId, out) -> out.writeVarLong(streamId))
                 .writeList(awaitedAggregates, AwaitedAggregate::write)
                 .writeList(expiries, Expiry::write)
-                .writeList(erasedTimes, (time, out) -> out.writeSignedVarLong(time));
+                .writeList(erasedTimes, (time, out) -> out.writeSignedVarLong(time))
+                .writeList(timeSamples, TimeSample::write);
     }
 }

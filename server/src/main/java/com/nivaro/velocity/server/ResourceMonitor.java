@@ -35,6 +35,10 @@ final class ResourceMonitor implements NodeResources {
 
     private static final int MEMORY_RESERVE_DIVISOR = 8;
     private static final long MIN_MEMORY_RESERVE_BYTES = 64L << 20;
+
+    /** Background work leaves this part of the budget to appends: a tenth up to this size, and at least a thirty-second. */
+    private static final long PREFERRED_APPEND_HEADROOM_BYTES = 32L << 20;
+
     private static final long MIN_PAGE_RESERVE_BYTES = 16L << 20;
     private static final long MAX_PAGE_RESERVE_BYTES = 256L << 20;
 
@@ -77,6 +81,13 @@ final class ResourceMonitor implements NodeResources {
     @Override
     public @Nullable String getShortage() {
         return shortage;
+    }
+
+    @Override
+    public boolean isNearMemoryBudget() {
+        long budgetBytes = config.memoryBudgetBytes();
+        long headroomBytes = Math.clamp(PREFERRED_APPEND_HEADROOM_BYTES, budgetBytes / 32, budgetBytes / 10);
+        return NativeMemory.getAllocatedBytes() > budgetBytes - headroomBytes;
     }
 
     @Override

@@ -8,6 +8,8 @@ import com.nivaro.velocity.client.DecisionRequest;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.processor.memory.NativeMemory;
+import com.nivaro.velocity.protocol.MetadataCommand;
+import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -15,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -129,6 +132,46 @@ final class ResourceShortageTest {
                 });
             }
         }
+    }
+
+    @Test
+    void aBackfillYieldsBeforeAppendsAreRefused(@TempDir Path directory) throws IOException {
+        long budgetMebibytes = (NativeMemory.getAllocatedBytes() >> 20) + 16_384;
+        try (InProcessCluster cluster =
+                new InProcessCluster(directory, "memory_budget: %sMiB".formatted(budgetMebibytes))) {
+            String schema =
+                    "streams: {%s: {fields: {card: string}, primary_key: card, aggregates: {card: {recent: {function: count, window: 5m}%s}}}}";
+            Files.writeString(directory.resolve("schema.yaml"), schema.formatted(STREAM, ""));
+            cluster.startAllNodes();
+            try (VelocityClient client = cluster.connectClient()) {
+                client.append(STREAM, Event.withId("first").with("card", "card"));
+                MemorySegment ballast =
+                        NativeMemory.allocate(((budgetMebibytes - 256) << 20) - NativeMemory.getAllocatedBytes());
+                try {
+                    SchemaSource next = new SchemaSource(
+                            schema.formatted(STREAM, ", total: {function: count, window: lifetime}"), true);
+                    client.submitMetadataCommand(
+                            new MetadataCommand.ApplySchema(1, "next.yaml", next, Set.of()), false);
+                    InProcessCluster.waitUntil("the backfill has begun", () -> isBackfilling(client));
+                    // Without the pause, the backfill ends with the first of these checkpoints.
+                    for (int index = 0; index < 20; index++) {
+                        client.append(STREAM, Event.withId("e" + index).with("card", "card"));
+                        client.checkpoint();
+                    }
+                    assertThat(isBackfilling(client)).isTrue();
+                } finally {
+                    NativeMemory.free(ballast);
+                }
+                InProcessCluster.waitUntil("the backfill has ended", () -> !isBackfilling(client));
+                assertThat(client.read(STREAM, "card", "card").aggregates().getLong("total"))
+                        .isEqualTo(21);
+            }
+        }
+    }
+
+    private static boolean isBackfilling(VelocityClient client) {
+        return client.getSchemaProgress().stream()
+                .anyMatch(partition -> partition.streams().getFirst().isBackfilling());
     }
 
     private static boolean isEveryOwnerOverBudget(VelocityClient client) {

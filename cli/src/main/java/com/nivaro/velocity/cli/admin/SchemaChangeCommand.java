@@ -7,11 +7,13 @@ import com.nivaro.velocity.processor.change.SchemaChanges;
 import com.nivaro.velocity.processor.change.SchemaEffects;
 import com.nivaro.velocity.processor.compiler.SchemaException;
 import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.schema.SuccessorRules;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.SchemaRisk;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.upgrade.Feature;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Set;
@@ -60,7 +62,9 @@ abstract class SchemaChangeCommand extends ClientCommand {
     final Output changeSchema(
             VelocityClient client, SchemaState state, SchemaSource source, String sourceName, boolean isJson) {
         Schema current = state.latest();
-        Schema next = parseSuccessor(current, source, sourceName, isJson);
+        boolean shortensWindows = client.getMetadata().featureLevels().isActive(Feature.SHORTENED_WINDOWS);
+        Schema next =
+                parseSuccessor(current, source, sourceName, new SuccessorRules(true, true, shortensWindows), isJson);
         boolean isNew = next.getFingerprint() != current.getFingerprint()
                 || (!current.isPending() && !current.getDefects().isEmpty())
                 || next.getHistory().entries().size()
@@ -117,14 +121,15 @@ abstract class SchemaChangeCommand extends ClientCommand {
                 .collect(Collectors.toSet());
     }
 
-    private static Schema parseSuccessor(Schema current, SchemaSource source, String sourceName, boolean isJson) {
+    private static Schema parseSuccessor(
+            Schema current, SchemaSource source, String sourceName, SuccessorRules rules, boolean isJson) {
         int byteCount = source.text().getBytes(StandardCharsets.UTF_8).length;
         if (byteCount > Limits.MAX_SCHEMA_BYTES) {
             throw new IllegalArgumentException(
                     "%s has %s bytes, above the limit of %s".formatted(sourceName, byteCount, Limits.MAX_SCHEMA_BYTES));
         }
         try {
-            return current.parseSuccessor(source, sourceName);
+            return current.parseSuccessor(source, sourceName, rules);
         } catch (SchemaException mistake) {
             SchemaCommand.printMistake(mistake, isJson);
             throw mistake;

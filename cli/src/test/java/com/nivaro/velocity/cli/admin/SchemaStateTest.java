@@ -35,7 +35,8 @@ class SchemaStateTest {
                 List.of(),
                 List.of(awaited),
                 List.of(new SchemaProgress.Expiry(AS_OF, 0, 0)),
-                List.of(SchemaProgress.NO_ERASURE));
+                List.of(SchemaProgress.NO_ERASURE),
+                List.of());
 
         String activity = new SchemaState(List.of(), pending, List.of(progress)).findActivity(includesBackfill);
 

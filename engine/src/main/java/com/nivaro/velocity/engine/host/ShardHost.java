@@ -81,6 +81,11 @@ public interface ShardHost {
     @Nullable
     String getResourceShortage();
 
+    /** Returns whether background work that allocates memory must wait, so that appends are not refused because of it. */
+    default boolean isNearMemoryBudget() {
+        return false;
+    }
+
     /** Returns whether a shortage still leaves room for decisions, which add no key to a window. */
     default boolean hasReserveForDecisions() {
         return false;

@@ -250,6 +250,7 @@ final class Backfiller {
 
     private boolean isShortOfResources() {
         return context.host().getResourceShortage() != null
+                || context.host().isNearMemoryBudget()
                 || checkpointer.isBehind()
                 || state.getOutboxBytes() > MAX_OUTBOX_BYTES;
     }

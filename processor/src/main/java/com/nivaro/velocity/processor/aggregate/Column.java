@@ -138,6 +138,19 @@ public record Column(
                 && (field == null || other.field == null || field.equals(other.field));
     }
 
+    /** Returns whether the entries of {@code longer} include those of this column, because only its sliding window is longer. */
+    public boolean isShorteningOf(Column longer) {
+        return window instanceof TimeWindow.Sliding sliding
+                && longer.window instanceof TimeWindow.Sliding longerSliding
+                && sliding.lengthMillis() < longerSliding.lengthMillis()
+                && equals(longer.withLength(sliding.lengthMillis()));
+    }
+
+    /** Requires a sliding window. */
+    Column withLength(long lengthMillis) {
+        return withWindow(new TimeWindow.Sliding(lengthMillis, ((TimeWindow.Sliding) window).resolutionMillis()));
+    }
+
     Column withWindow(TimeWindow otherWindow) {
         return new Column(function, field, condition, otherWindow, cap, term);
     }

@@ -21,9 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -86,11 +84,11 @@ public final class ColumnStore implements AutoCloseable {
         this.store = store;
         this.records = records;
         this.tables = tables.toArray(ColumnTable[]::new);
-        replayedCount = layout.replayedSlots().size();
+        replayedCount = layout.replayedCount();
         longestReplayedMillis = replayedCount == 0 ? 0 : getReplayedMillis(columns.get(replayedCount - 1));
         int slotCount = store.getColumnCount() + tables.size();
         slotByColumn = IntStream.concat(
-                        layout.replayedSlots().stream().mapToInt(Integer::intValue),
+                        layout.listReplayedIds().stream().mapToInt(Integer::intValue),
                         IntStream.range(store.getColumnCount(), slotCount))
                 .toArray();
         replayedValues = new long[store.getColumnCount()];
@@ -108,7 +106,7 @@ public final class ColumnStore implements AutoCloseable {
             KeyDefinition key, Collection<Column> requiredColumns, boolean beganWithLocalKey, long hashSeed) {
         KeyColumns layout = KeyColumns.createInitial(key, requiredColumns, beganWithLocalKey);
         List<Column> columns = layout.columns();
-        int replayedCount = layout.replayedSlots().size();
+        int replayedCount = layout.replayedCount();
         WindowStore store = new WindowStore(groupByWindow(columns.subList(0, replayedCount)), hashSeed);
         // The keys with one prefix are in one partition only if they are local.
         RecordStore records =
@@ -129,17 +127,27 @@ public final class ColumnStore implements AutoCloseable {
 
     /** Keeps the state of the columns that {@code next} keeps, frees the rest, and adds a table for each of its other columns. */
     ColumnStore createSuccessor(KeyColumns next, int sourceCount) {
-        List<Column> keptColumns = next.columns().subList(0, next.keptCount());
-        Map<Column, ColumnTable> droppedTables = mapTables();
         List<ColumnTable> nextTables = new ArrayList<>();
-        for (Column column : keptColumns.subList(next.replayedSlots().size(), next.keptCount())) {
-            nextTables.add(Objects.requireNonNull(droppedTables.remove(column)));
+        List<RecordColumn> droppedColumns = new ArrayList<>();
+        for (int index = replayedCount; index < columns.size(); index++) {
+            ColumnTable table = tables[index - replayedCount];
+            int nextIndex = next.findIndex(layout.ids().get(index));
+            if (nextIndex < 0) {
+                droppedColumns.add(table.state);
+                continue;
+            }
+            nextTables.add(table);
+            Column kept = next.columns().get(nextIndex);
+            if (!kept.window().equals(columns.get(index).window())) {
+                table.shortenWindow(kept.window(), records);
+                inexactColumns.replaceColumn(columns.get(index), kept);
+            }
         }
-        records.dropColumns(
-                droppedTables.values().stream().map(table -> table.state).toList());
-        inexactColumns.retainColumns(keptColumns);
+        records.dropColumns(droppedColumns);
+        int keptCount = next.replayedCount() + nextTables.size();
+        inexactColumns.retainColumns(next.columns().subList(0, keptCount));
         List<Column> addedColumns =
-                next.columns().subList(next.keptCount(), next.columns().size());
+                next.columns().subList(keptCount, next.columns().size());
         for (RecordColumn state : SectionPlanner.addColumns(addedColumns, true, records)) {
             nextTables.add(
                     new ColumnTable(state, new Coverage(state.table().getWindow(), sourceCount, next.generation())));
@@ -149,19 +157,18 @@ public final class ColumnStore implements AutoCloseable {
 
     /** Returns the store for the inputs of an {@code earlier} layout, which is valid until this one has a successor. */
     ColumnStore createPredecessor(KeyColumns earlier, int sourceCount) {
-        Map<Column, ColumnTable> liveTables = mapTables();
+
         ColumnTable droppedInitial = ColumnTable.createDropped(null);
         ColumnTable droppedAdded =
                 ColumnTable.createDropped(new Coverage(droppedInitial.table.getWindow(), sourceCount, 0));
         List<ColumnTable> earlierTables = new ArrayList<>();
-        for (int index = earlier.replayedSlots().size();
-                index < earlier.columns().size();
-                index++) {
-            ColumnTable live = liveTables.get(earlier.columns().get(index));
+        for (int id :
+                earlier.ids().subList(earlier.replayedCount(), earlier.ids().size())) {
+            int index = layout.findIndex(id);
             earlierTables.add(
-                    live != null && live.getGeneration() <= earlier.generation()
-                            ? live
-                            : index < earlier.initialCount() ? droppedInitial : droppedAdded);
+                    index >= 0
+                            ? tables[index - replayedCount]
+                            : id < earlier.initialIdCount() ? droppedInitial : droppedAdded);
         }
         return new ColumnStore(earlier, store, records, earlierTables, inexactColumns, completeSnapshot);
     }
@@ -472,20 +479,12 @@ public final class ColumnStore implements AutoCloseable {
     /** Makes this the latest version, whose tables the {@link WindowStore} maintains, and returns it. */
     private ColumnStore attachTables() {
         BitSet liveSlots = new BitSet();
-        layout.replayedSlots().forEach(liveSlots::set);
+        layout.listReplayedIds().forEach(liveSlots::set);
         store.retainColumns(liveSlots, getTables());
         if (tables.length > 0) {
             store.attachRecords(records);
         }
         return this;
-    }
-
-    private Map<Column, ColumnTable> mapTables() {
-        Map<Column, ColumnTable> tableByColumn = LinkedHashMap.newLinkedHashMap(tables.length);
-        for (int index = 0; index < tables.length; index++) {
-            tableByColumn.put(columns.get(replayedCount + index), tables[index]);
-        }
-        return tableByColumn;
     }
 
     private RecordUpdate createUpdate() {

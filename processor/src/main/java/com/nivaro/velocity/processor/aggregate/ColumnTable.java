@@ -4,6 +4,7 @@ import com.nivaro.velocity.processor.window.AggregateTable;
 import com.nivaro.velocity.processor.window.SumTable;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.processor.window.record.RecordColumn;
+import com.nivaro.velocity.processor.window.record.RecordStore;
 import com.nivaro.velocity.processor.window.record.TotalsSection;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +37,11 @@ final class ColumnTable {
         return state.equals(DROPPED_STATE);
     }
 
-    /** Returns the {@link KeyColumns#generation} that added the column. */
-    int getGeneration() {
-        return coverage == null ? 0 : coverage.getGeneration();
+    void shortenWindow(TimeWindow window, RecordStore records) {
+        records.shortenColumn(state, window);
+        if (coverage != null) {
+            coverage.shortenWindow(window);
+        }
     }
 
     private static RecordColumn createDroppedState() {

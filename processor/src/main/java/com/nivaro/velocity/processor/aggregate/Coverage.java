@@ -18,7 +18,7 @@ public final class Coverage {
 
     private static final long UNKNOWN_TIME = Long.MAX_VALUE;
 
-    private final TimeWindow window;
+    private TimeWindow window;
     private final long[] missingTimeBySource;
 
     /** By source: the end of the last batch of deltas that backfilled the column or reported progress, or 0. */
@@ -64,8 +64,8 @@ public final class Coverage {
         return !isOutsideWindow(missingTimeBySource[source], asOf);
     }
 
-    int getGeneration() {
-        return generation;
+    void shortenWindow(TimeWindow shorterWindow) {
+        window = shorterWindow;
     }
 
     /** Returns whether both columns have been fed the same events, given that they have the same window. */

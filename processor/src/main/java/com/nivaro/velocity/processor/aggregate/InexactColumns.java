@@ -28,6 +28,13 @@ final class InexactColumns {
         completionTimes.keySet().retainAll(keptColumns);
     }
 
+    void replaceColumn(Column previous, Column shortened) {
+        Long completionTime = completionTimes.remove(previous);
+        if (completionTime != null) {
+            completionTimes.put(shortened, completionTime);
+        }
+    }
+
     /** Returns the time from which {@code column} is exact, or 0. */
     long getCompletionTime(Column column) {
         return completionTimes.getOrDefault(column, 0L);

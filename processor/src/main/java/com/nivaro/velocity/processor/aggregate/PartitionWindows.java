@@ -11,6 +11,7 @@ import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.window.ReplicaClock;
 import com.nivaro.velocity.processor.window.WindowStore;
 import com.nivaro.velocity.processor.window.record.RecordSnapshots;
+import com.nivaro.velocity.processor.window.record.RecordStore;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.SchemaProgress;
@@ -92,6 +93,7 @@ public final class PartitionWindows implements AutoCloseable {
     private long rewindCompletionTime;
     private long rewindChangeCount;
     private long damageCount;
+    private boolean storesTimeSamples;
     private Supplier<Tombstones> tombstoneSource = () -> Tombstones.EMPTY;
     private @Nullable OfflineOutput offlineOutput;
 
@@ -372,6 +374,30 @@ public final class PartitionWindows implements AutoCloseable {
         if (!isV010Format) {
             replayRangesByStream.forEach(ranges -> ranges.restoreCheckpoint(metadata));
         }
+    }
+
+    public void enableStoredTimeSamples() {
+        storesTimeSamples = true;
+    }
+
+    /** Writes nothing before {@link #enableStoredTimeSamples}. */
+    public void writeTimeSamples(ByteWriter section) {
+        if (storesTimeSamples) {
+            statisticsByStream.forEach(statistics -> statistics.writeSample(section));
+        }
+    }
+
+    public void restoreTimeSamples(ByteReader section) {
+        storesTimeSamples = true;
+        statisticsByStream.forEach(statistics -> statistics.restoreSample(section));
+    }
+
+    /** Starts a compaction of each key name's records, unless one is running. */
+    public void requestCompaction() {
+        Arrays.stream(currentWindows)
+                .map(key -> key.getColumns().getRecords())
+                .filter(records -> !records.isCompacting())
+                .forEach(RecordStore::requestCompaction);
     }
 
     public KeyWindows getWindows(int windowsIndex) {

@@ -72,8 +72,8 @@ final class StreamLayouts {
         KeyLayouts layouts = keys.get(key.index());
         if (!entry.isInitial()) {
             KeyColumns previous = layouts.store.getLayout();
-            KeyColumns next = createSuccessor(previous, entry);
-            if (!isNewKey && entry.rebuiltColumns().isEmpty() && next.hasSameColumns(previous)) {
+            KeyColumns next = previous.createSuccessor(entry);
+            if (!isNewKey && entry.rebuiltColumns().isEmpty() && next.columns().equals(previous.columns())) {
                 return;
             }
             layouts.earlierWindows.clear();
@@ -122,7 +122,7 @@ final class StreamLayouts {
                 if (columns == null) {
                     columns = KeyColumns.createInitial(key, listInitialColumns(entry), beganWithLocalKey);
                 }
-                columns = entry.isInitial() ? columns : createSuccessor(columns, entry);
+                columns = entry.isInitial() ? columns : columns.createSuccessor(entry);
             }
         }
         layouts.lastDerived = new Layout(layoutId, Objects.requireNonNull(columns));
@@ -140,10 +140,6 @@ final class StreamLayouts {
     /** Only the columns that a stream begins with have all its events, so only those can use the shared store. */
     private static List<Column> listInitialColumns(AggregateHistory.Entry entry) {
         return entry.isInitial() ? KeyWindows.listColumns(entry.aggregates()) : List.of();
-    }
-
-    private static KeyColumns createSuccessor(KeyColumns previous, AggregateHistory.Entry entry) {
-        return previous.createSuccessor(KeyWindows.listColumns(entry.aggregates()), entry.rebuiltColumns());
     }
 
     private static KeyDefinition getKey(Schema schema, AggregateHistory.Entry entry) {

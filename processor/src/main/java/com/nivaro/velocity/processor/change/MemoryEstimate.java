@@ -9,7 +9,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Estimates the memory of a new column in one zone, with the sizes in {@code docs/reference/aggregates.md}. */
-record MemoryEstimate(long eventCount, long timeSpanMillis, long keyCount, long keyWindowMillis) {
+record MemoryEstimate(
+        long eventCount,
+        long timeSpanMillis,
+        long keyCount,
+        long keyWindowMillis,
+        List<SchemaProgress.TimeSample> samples,
+        long asOf) {
     private static final int BYTES_PER_KEY = 57;
 
     /** Keys differ, so a part of them outgrows the record well before the mean does. */
@@ -28,12 +34,24 @@ record MemoryEstimate(long eventCount, long timeSpanMillis, long keyCount, long 
                 .toList();
         long eventCount =
                 streams.stream().mapToLong(SchemaProgress.Stream::eventCount).sum();
-        long timeSpanMillis = streams.stream()
+        // One old event stretches the span of its partition, so this is the median.
+        long[] spans = streams.stream()
+                .filter(stream -> stream.eventCount() > 0)
                 .mapToLong(SchemaProgress.Stream::timeSpanMillis)
+                .sorted()
+                .toArray();
+        long timeSpanMillis = spans.length == 0 ? 0 : spans[spans.length / 2];
+        List<SchemaProgress.TimeSample> samples = partitions.stream()
+                .flatMap(partition ->
+                        partition.timeSamples().stream().skip(streamId).limit(1))
+                .toList();
+        long asOf = partitions.stream()
+                .flatMap(partition -> partition.expiries().stream())
+                .mapToLong(SchemaProgress.Expiry::asOf)
                 .max()
                 .orElse(0);
         if (previousKey == null || previousKey.aggregates().isEmpty()) {
-            return new MemoryEstimate(eventCount, timeSpanMillis, eventCount, Long.MAX_VALUE);
+            return new MemoryEstimate(eventCount, timeSpanMillis, eventCount, Long.MAX_VALUE, samples, asOf);
         }
         return new MemoryEstimate(
                 eventCount,
@@ -47,14 +65,16 @@ record MemoryEstimate(long eventCount, long timeSpanMillis, long keyCount, long 
                 previousKey.aggregates().stream()
                         .mapToLong(aggregate -> aggregate.window().getTypicalLengthMillis())
                         .max()
-                        .orElseThrow());
+                        .orElseThrow(),
+                samples,
+                asOf);
     }
 
-    /** Assumes that the stored events are spread evenly over their time span, and that all match the condition. */
+    /** Assumes that the window has at least the events of an even spread over their time span, and that all match the condition. */
     long estimateBytes(Column column) {
         double spanMillis = Math.max(1, timeSpanMillis);
         double coveredMillis = Math.min(spanMillis, (double) column.window().getTypicalLengthMillis());
-        double events = (double) eventCount * coveredMillis / spanMillis;
+        double events = estimateEventCount(column.window().getCutoff(asOf), coveredMillis / spanMillis);
         double keys = keyCount == 0
                 ? events
                 : Math.min(events, (double) keyCount * Math.max(1, coveredMillis / (double) keyWindowMillis));
@@ -76,5 +96,19 @@ record MemoryEstimate(long eventCount, long timeSpanMillis, long keyCount, long 
                 || (column.function().isInvertible() && buckets <= MAX_RECORD_BUCKET_COUNT);
         int recordEntryBytes = column.isText() ? 20 : 8;
         return Math.round(keys * BYTES_PER_KEY + (entries - keys) * (isInRecord ? recordEntryBytes : isWide ? 24 : 16));
+    }
+
+    private double estimateEventCount(long cutoff, double evenFraction) {
+        double coveredCount = 0;
+        long unsampledCount = eventCount;
+        for (SchemaProgress.TimeSample sample : samples) {
+            coveredCount += (double) sample.eventCount()
+                    * (double) sample.times().stream()
+                            .filter(time -> time > cutoff)
+                            .count()
+                    / Math.max(1, sample.times().size());
+            unsampledCount -= sample.eventCount();
+        }
+        return Math.max((double) eventCount * evenFraction, coveredCount + (double) unsampledCount * evenFraction);
     }
 }

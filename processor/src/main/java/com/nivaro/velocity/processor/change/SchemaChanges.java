@@ -33,11 +33,13 @@ public final class SchemaChanges {
     private final List<SchemaProgress> partitions;
     private final List<Change> changes = new ArrayList<>();
     private final Schema beforeSchema;
+    private final Schema afterSchema;
 
     /** {@code partitions} describes the stored data, and is empty if there is no cluster. */
     public SchemaChanges(Schema before, Schema after, List<SchemaProgress> partitions) {
         this.partitions = partitions;
         beforeSchema = before;
+        afterSchema = after;
         for (StreamDefinition stream : after.getDeclaredStreams()) {
             if (stream.id() < before.getStreams().size()) {
                 compareStreams(before.getStreams().get(stream.id()), stream);
@@ -108,6 +110,7 @@ public final class SchemaChanges {
         String keyName = stream.name() + "." + after.name();
         Set<Column> countedColumns =
                 new HashSet<>(KeyWindows.listColumns(beforeSchema.getHistory().listAggregates(after)));
+        countedColumns.addAll(afterSchema.listShortenedColumns(after));
         MemoryEstimate estimate = MemoryEstimate.create(stream.id(), before, partitions);
         for (String name : after.aggregateNames()) {
             List<Column> columns = findColumns(after, name);

@@ -72,9 +72,12 @@ public final class SchemaEffects {
         if (requiredBytes > Math.max(0, freeBytes)) {
             addEffect(
                     SchemaRisk.MEMORY_SHORTAGE,
-                    "writes can be refused: the new aggregates need about %s KiB in each zone, and one has %s KiB of memory_budget left",
+                    "writes can be refused: the new aggregates need about %s KiB in each zone, and one has %s KiB of memory_budget left%s",
                     requiredBytes >> 10,
-                    Math.max(0, freeBytes) >> 10);
+                    Math.max(0, freeBytes) >> 10,
+                    after.isPending() && !switchesAtOnce()
+                            ? ". The version frees nothing while it is pending, and its backfill waits for memory; to free memory, only drop aggregates and shorten windows with the same resolution, or add --allow-refusals"
+                            : "");
         }
     }
 
@@ -110,6 +113,7 @@ public final class SchemaEffects {
     private void checkAddedAggregates(KeyDefinition key, StreamDefinition stream) {
         Set<Column> existing =
                 new HashSet<>(KeyWindows.listColumns(before.getHistory().listAggregates(key)));
+        existing.addAll(after.listShortenedColumns(key));
         List<Column> kept = KeyWindows.listColumns(after.getHistory().listAggregates(key)).stream()
                 .filter(existing::contains)
                 .toList();
@@ -182,11 +186,15 @@ public final class SchemaEffects {
     private void checkDroppedAggregates(KeyDefinition key, StreamDefinition declared) {
         Set<Column> remaining = new HashSet<>(
                 KeyWindows.listColumns(declared.keys().get(key.index()).aggregates()));
+        List<Column> shortened = after.listShortenedColumns(key);
         for (AggregateDefinition aggregate : key.aggregates()) {
             if (!remaining.containsAll(Column.listColumns(aggregate)) && hasEvents(declared)) {
                 boolean isLoss = deletedEvents.exceedsRetention(aggregate.window(), declared)
                         || deletedEvents.coversDeletedEvents(aggregate.window(), declared);
-                String name = qualifyName(declared, key, aggregate);
+                boolean isShortened = shortened.stream()
+                        .anyMatch(
+                                column -> Column.listColumns(aggregate).stream().anyMatch(column::isShorteningOf));
+                String name = qualifyName(declared, key, aggregate) + (isShortened ? " before its new window" : "");
                 if (isLoss) {
                     addEffect(
                             SchemaRisk.AGGREGATE_LOSS,

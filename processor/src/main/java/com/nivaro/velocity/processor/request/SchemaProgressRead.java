@@ -47,7 +47,11 @@ public record SchemaProgressRead(PartitionWindows windows, RetentionHorizon hori
                                         horizon.getExpiredTime(stream, asOf),
                                         windows.getStatistics(stream.id()).getEarliestTime()))
                                 .toList(),
-                        Arrays.stream(windows.computeErasedTimes()).boxed().toList())
+                        Arrays.stream(windows.computeErasedTimes()).boxed().toList(),
+                        schema.getStreams().stream()
+                                .map(stream ->
+                                        windows.getStatistics(stream.id()).getSample())
+                                .toList())
                 .write(answer);
     }
 

@@ -1,16 +1,20 @@
 package com.nivaro.velocity.processor.schema;
 
+import com.nivaro.velocity.processor.aggregate.Column;
+import com.nivaro.velocity.processor.aggregate.KeyWindows;
 import com.nivaro.velocity.processor.definition.AggregateDefinition;
 import com.nivaro.velocity.processor.definition.FieldCodec;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.definition.SchemaCodec;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.definition.TimeZoneTable;
+import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.protocol.SchemaReadiness.ColumnReference;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -29,6 +33,7 @@ public record AggregateHistory(List<Entry> entries) {
      *
      * @param isInitial whether the revision creates the stream, so that the aggregates have all its events
      * @param rebuiltColumns the indexes, before this entry, of the columns that start again without events
+     * @param shortenings the new columns that take over the state of one that the entry drops
      */
     public record Entry(
             long revision,
@@ -36,7 +41,46 @@ public record AggregateHistory(List<Entry> entries) {
             int keyIndex,
             boolean isInitial,
             List<AggregateDefinition> aggregates,
-            List<Integer> rebuiltColumns) {}
+            List<Integer> rebuiltColumns,
+            List<Shortening> shortenings) {}
+
+    /**
+     * A column that had a sliding window of {@code previousLengthMillis} before its entry.
+     *
+     * @param columnIndex in the {@link KeyWindows#listColumns} of the entry's aggregates
+     */
+    public record Shortening(int columnIndex, long previousLengthMillis) {}
+
+    /** Returns the columns of {@code key} that {@code revision} has shortened. */
+    public List<Column> listShortenedColumns(KeyDefinition key, long revision) {
+        return findLatest(entries, key.streamId(), key.index()).filter(entry -> entry.revision == revision).stream()
+                .flatMap(entry -> {
+                    List<Column> columns = KeyWindows.listColumns(entry.aggregates);
+                    return entry.shortenings.stream().map(shortening -> columns.get(shortening.columnIndex));
+                })
+                .toList();
+    }
+
+    boolean hasShortenings() {
+        return entries.stream().anyMatch(entry -> !entry.shortenings.isEmpty());
+    }
+
+    /** Returns the columns that {@code key} has had ever since its stream was created. */
+    Set<Column> listOriginalColumns(KeyDefinition key) {
+        Set<Column> columns = new HashSet<>();
+        for (Entry entry : entries) {
+            if (entry.streamId == key.streamId()
+                    && entry.keyIndex == key.index()
+                    && (entry.isInitial || !columns.isEmpty())) {
+                Set<Column> entryColumns = Set.copyOf(KeyWindows.listColumns(entry.aggregates));
+                if (entry.isInitial) {
+                    columns.addAll(entryColumns);
+                }
+                columns.retainAll(entryColumns);
+            }
+        }
+        return columns;
+    }
 
     /** Returns the aggregates that {@code key} computes now. */
     public List<AggregateDefinition> listAggregates(KeyDefinition key) {
@@ -63,6 +107,14 @@ public record AggregateHistory(List<Entry> entries) {
             long revision,
             List<StreamDefinition> streams,
             Function<KeyDefinition, List<AggregateDefinition>> aggregatesByKey) {
+        return addRevision(revision, streams, aggregatesByKey, _ -> List.of());
+    }
+
+    AggregateHistory addRevision(
+            long revision,
+            List<StreamDefinition> streams,
+            Function<KeyDefinition, List<AggregateDefinition>> aggregatesByKey,
+            Function<KeyDefinition, List<Shortening>> shorteningsByKey) {
         List<Entry> nextEntries = new ArrayList<>(entries);
         for (StreamDefinition stream : streams) {
             boolean isInitial = findLatest(entries, stream.id(), 0).isEmpty();
@@ -72,7 +124,14 @@ public record AggregateHistory(List<Entry> entries) {
                         .filter(latest -> describeSet(latest.aggregates).equals(describeSet(aggregates)))
                         .filter(latest -> listTextNames(latest.aggregates).containsAll(listTextNames(aggregates)))
                         .isEmpty()) {
-                    nextEntries.add(new Entry(revision, stream.id(), key.index(), isInitial, aggregates, List.of()));
+                    nextEntries.add(new Entry(
+                            revision,
+                            stream.id(),
+                            key.index(),
+                            isInitial,
+                            aggregates,
+                            List.of(),
+                            shorteningsByKey.apply(key)));
                 }
             }
         }
@@ -89,14 +148,15 @@ public record AggregateHistory(List<Entry> entries) {
                     .distinct()
                     .toList();
             if (!indexes.isEmpty()) {
-                nextEntries.add(new Entry(revision, key.streamId(), key.index(), false, listAggregates(key), indexes));
+                nextEntries.add(new Entry(
+                        revision, key.streamId(), key.index(), false, listAggregates(key), indexes, List.of()));
             }
         }
         return new AggregateHistory(List.copyOf(nextEntries));
     }
 
     /** An aggregate is its index + 1 in the key's previous entry, or 0 and its definition. */
-    void write(TimeZoneTable zones, ByteWriter writer) {
+    void write(TimeZoneTable zones, boolean hasShortenings, ByteWriter writer) {
         writer.writeVarLong(entries.size());
         for (int index = 0; index < entries.size(); index++) {
             Entry entry = entries.get(index);
@@ -117,10 +177,17 @@ public record AggregateHistory(List<Entry> entries) {
                 }
             });
             writer.writeList(entry.rebuiltColumns, (column, out) -> out.writeVarLong(column));
+            if (hasShortenings) {
+                writer.writeList(
+                        entry.shortenings,
+                        (shortening, out) ->
+                                out.writeVarLong(shortening.columnIndex).writeVarLong(shortening.previousLengthMillis));
+            }
         }
     }
 
-    static AggregateHistory read(ByteReader reader, List<StreamDefinition> streams, TimeZoneTable zones) {
+    static AggregateHistory read(
+            ByteReader reader, List<StreamDefinition> streams, TimeZoneTable zones, boolean hasShortenings) {
         List<Entry> entries = new ArrayList<>();
         for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
             long revision = reader.readVarLong();
@@ -147,7 +214,13 @@ public record AggregateHistory(List<Entry> entries) {
                         : previous.get(reference - 1);
             });
             entries.add(new Entry(
-                    revision, stream.id(), keyIndex, isInitial, aggregates, reader.readList(ByteReader::readVarInt)));
+                    revision,
+                    stream.id(),
+                    keyIndex,
+                    isInitial,
+                    aggregates,
+                    reader.readList(ByteReader::readVarInt),
+                    hasShortenings ? reader.readList(input -> readShortening(input, aggregates)) : List.of()));
         }
         return new AggregateHistory(List.copyOf(entries));
     }
@@ -159,6 +232,17 @@ public record AggregateHistory(List<Entry> entries) {
                 .allMatch(key -> findLatest(entries, key.streamId(), key.index())
                         .filter(latest -> describeSet(latest.aggregates).containsAll(describeSet(key.aggregates())))
                         .isPresent());
+    }
+
+    private static Shortening readShortening(ByteReader reader, List<AggregateDefinition> aggregates) {
+        Shortening shortening = new Shortening(reader.readVarInt(), reader.readVarLong());
+        List<Column> columns = KeyWindows.listColumns(aggregates);
+        FieldCodec.requireValid(
+                shortening.columnIndex < columns.size()
+                        && columns.get(shortening.columnIndex).window() instanceof TimeWindow.Sliding window
+                        && window.lengthMillis() < shortening.previousLengthMillis,
+                "shortened column");
+        return shortening;
     }
 
     private static List<String> listTextNames(List<AggregateDefinition> aggregates) {

@@ -13,6 +13,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,9 @@ record SchemaRevision(
 
     /** Adds the {@link RevisionExtension}, and shares the time zones.  */
     private static final int SECOND_FORMAT_VERSION = 2;
+
+    /** Adds the {@link AggregateHistory.Shortening}s, and is used only if there is one. */
+    private static final int THIRD_FORMAT_VERSION = 3;
 
     /** A smaller revision with an empty extension keeps the first format. */
     private static final int MAX_FIRST_FORMAT_BYTES = 64 << 10;
@@ -98,7 +102,13 @@ record SchemaRevision(
                 .withRetentions(extension.shortestRetentionMillis(), declared.streams());
         Transition transition = new Transition(serving.streams(), declared.streams());
         if (transition.listAwaitedKeys(history).isEmpty()) {
-            return addServingVersion(declared, backfills, nextExtension);
+            return addServingVersion(declared, backfills, nextExtension, _ -> List.of());
+        }
+        if (rules.shortensWindows() && transition.awaitsOnlyShortenings(history)) {
+            return addServingVersion(declared, backfills, nextExtension, key -> {
+                WindowShortenings shortenings = transition.findShortenings(key, history);
+                return shortenings == null ? List.of() : shortenings.listShortenings();
+            });
         }
         List<StreamDefinition> interim = transition.listInterimStreams();
         return new SchemaRevision(
@@ -119,11 +129,14 @@ record SchemaRevision(
 
     /** Returns the next version, which serves at once and with its own spellings, as every version of 0.1.0 did. */
     SchemaRevision addServingVersion(CompiledSchema declared, boolean backfills) {
-        return addServingVersion(declared, backfills, extension);
+        return addServingVersion(declared, backfills, extension, _ -> List.of());
     }
 
     private SchemaRevision addServingVersion(
-            CompiledSchema declared, boolean backfills, RevisionExtension nextExtension) {
+            CompiledSchema declared,
+            boolean backfills,
+            RevisionExtension nextExtension,
+            Function<KeyDefinition, List<AggregateHistory.Shortening>> shorteningsByKey) {
         return new SchemaRevision(
                 version + 1,
                 nextNumber,
@@ -131,7 +144,7 @@ record SchemaRevision(
                 selectRollbackVersion(declared),
                 declared,
                 null,
-                history.addRevision(nextNumber, declared.streams(), KeyDefinition::aggregates),
+                history.addRevision(nextNumber, declared.streams(), KeyDefinition::aggregates, shorteningsByKey),
                 nextExtension.withEarlierRollbackVersion(0));
     }
 
@@ -179,6 +192,9 @@ record SchemaRevision(
     }
 
     byte[] encode() {
+        if (history.hasShortenings()) {
+            return encodeFormat(THIRD_FORMAT_VERSION);
+        }
         if (extension.isEmpty()) {
             byte[] encoded = encodeFormat(FORMAT_VERSION);
             if (!extension.isAllowed() || encoded.length <= MAX_FIRST_FORMAT_BYTES) {
@@ -204,8 +220,8 @@ record SchemaRevision(
         if (pending != null) {
             SchemaCodec.writeSchema(pending, zones, writer);
         }
-        history.write(zones, writer);
-        if (formatVersion == SECOND_FORMAT_VERSION) {
+        history.write(zones, formatVersion == THIRD_FORMAT_VERSION, writer);
+        if (formatVersion != FORMAT_VERSION) {
             extension.write(writer);
         }
         return writer.toByteArray();
@@ -216,7 +232,7 @@ record SchemaRevision(
         ByteReader reader = new ByteReader(encoded);
         int formatVersion = reader.readByte();
         FieldCodec.requireValid(
-                formatVersion == FORMAT_VERSION || formatVersion == SECOND_FORMAT_VERSION,
+                formatVersion >= FORMAT_VERSION && formatVersion <= THIRD_FORMAT_VERSION,
                 "format version=" + formatVersion);
         TimeZoneTable zones = createZoneTable(formatVersion);
         long version = reader.readVarLong();
@@ -225,7 +241,8 @@ record SchemaRevision(
         long rollbackVersion = reader.readVarLong();
         CompiledSchema serving = SchemaCodec.readSchema(reader, zones);
         CompiledSchema pending = reader.readBoolean() ? SchemaCodec.readSchema(reader, zones) : null;
-        AggregateHistory history = AggregateHistory.read(reader, serving.streams(), zones);
+        AggregateHistory history =
+                AggregateHistory.read(reader, serving.streams(), zones, formatVersion == THIRD_FORMAT_VERSION);
         RevisionExtension extension =
                 formatVersion == FORMAT_VERSION ? RevisionExtension.NONE : RevisionExtension.read(reader);
         reader.requireEnd();

@@ -6,7 +6,12 @@ package com.nivaro.velocity.processor.schema;
  * @param namesDecisionIds whether the guarded appends of new streams get decision ids from the stream's name
  * @param limitsKeyValues whether a new secondary key may refuse events. After a restore or a loss of metadata it may not, because a
  *     lost version can have added its fields earlier, and acknowledged any value
+ * @param shortensWindows whether a column may get a shorter window in place, which release 0.4.0 cannot read
  */
-public record SuccessorRules(boolean namesDecisionIds, boolean limitsKeyValues) {
-    public static final SuccessorRules DEFAULTS = new SuccessorRules(true, true);
+public record SuccessorRules(boolean namesDecisionIds, boolean limitsKeyValues, boolean shortensWindows) {
+    public static final SuccessorRules DEFAULTS = new SuccessorRules(true, true, true);
+
+    public SuccessorRules(boolean namesDecisionIds, boolean limitsKeyValues) {
+        this(namesDecisionIds, limitsKeyValues, false);
+    }
 }

@@ -6,9 +6,11 @@ import com.nivaro.velocity.processor.definition.FieldDefinition;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The step from the streams that serve to those that a new version declares. */
 record Transition(List<StreamDefinition> serving, List<StreamDefinition> declared) {
@@ -26,6 +28,31 @@ record Transition(List<StreamDefinition> serving, List<StreamDefinition> declare
                         .toList()))
                 .filter(key -> !key.aggregates().isEmpty())
                 .toList();
+    }
+
+    /** Returns whether the version can serve at once, because each awaited aggregate is a shorter window of a served one. */
+    boolean awaitsOnlyShortenings(AggregateHistory history) {
+        return listAwaitedKeys(history).stream().allMatch(awaited -> {
+            WindowShortenings shortenings = findShortenings(awaited, history);
+            return shortenings != null
+                    && awaited.aggregates().stream()
+                            .allMatch(aggregate -> shortenings.needsNoBackfill(aggregate)
+                                    && shortenings.shortensServed(aggregate)
+                                    && (!isNewlyRead(awaited, aggregate) || wasNameRead(awaited, aggregate)));
+        });
+    }
+
+    /** Returns null for a new key. */
+    @Nullable
+    WindowShortenings findShortenings(KeyDefinition key, AggregateHistory history) {
+        int streamId = key.streamId();
+        return streamId < serving.size()
+                        && key.index() < serving.get(streamId).keys().size()
+                ? new WindowShortenings(
+                        serving.get(streamId).keys().get(key.index()),
+                        declared.get(streamId).keys().get(key.index()),
+                        history)
+                : null;
     }
 
     /** Returns the streams that serve while the version is pending: the present behaviour, with all the declared ids. */
@@ -49,6 +76,19 @@ record Transition(List<StreamDefinition> serving, List<StreamDefinition> declare
                 .anyMatch(id -> readsComputation(after, id, key.index(), computation)
                         && (!readsComputation(before, id, key.index(), computation)
                                 || (id == after.requiredDecisionIndex() && id != before.requiredDecisionIndex())));
+    }
+
+    /** Returns whether no decision begins to depend on the served aggregate of that name, which may lack events. */
+    private boolean wasNameRead(KeyDefinition key, AggregateDefinition aggregate) {
+        StreamDefinition before = serving.get(key.streamId());
+        StreamDefinition after = declared.get(key.streamId());
+        Computation previous = Computation.describeAggregate(
+                Objects.requireNonNull(before.keys().get(key.index()).findAggregate(aggregate.name())));
+        return after.requiredDecisionIndex() == before.requiredDecisionIndex()
+                && IntStream.range(0, after.decisions().size())
+                        .filter(id ->
+                                readsComputation(after, id, key.index(), Computation.describeAggregate(aggregate)))
+                        .allMatch(id -> readsComputation(before, id, key.index(), previous));
     }
 
     private static boolean readsComputation(

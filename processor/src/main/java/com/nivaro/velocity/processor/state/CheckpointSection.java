@@ -58,7 +58,11 @@ public record CheckpointSection(
             new CheckpointSection(
                     3,
                     (components, section) -> components.windows().getSnapshots().writeCheckpoint(section),
-                    (components, section) -> components.windows().getSnapshots().restoreCheckpoint(section)));
+                    (components, section) -> components.windows().getSnapshots().restoreCheckpoint(section)),
+            new CheckpointSection(
+                    60,
+                    (components, section) -> components.windows().writeTimeSamples(section),
+                    (components, section) -> components.windows().restoreTimeSamples(section)));
 
     /** Defines a section that is small enough for the shard to encode. */
     public CheckpointSection(

@@ -25,7 +25,7 @@ public abstract class AggregateTable implements AutoCloseable {
     /** More than the one entry that an event adds, so that a key with traffic sheds its expired entries. */
     private static final int EXPIRED_ENTRIES_PER_EVENT = 2;
 
-    final TimeWindow window;
+    TimeWindow window;
 
     // These four are valid only if hasTrees. Most tables never get an entry, and then take little heap.
     @SuppressWarnings("NullAway.Init")
@@ -151,6 +151,15 @@ public abstract class AggregateTable implements AutoCloseable {
 
     public final TimeWindow getWindow() {
         return window;
+    }
+
+    /** {@code shorterWindow} has the same buckets, so the entries after its cutoff are those of a table that always had it. */
+    public void shortenWindow(TimeWindow shorterWindow) {
+        window = shorterWindow;
+        clock.setWindow(shorterWindow);
+        if (hasTrees) {
+            trees.shortenWindow(shorterWindow);
+        }
     }
 
     public final long getUsedBytes() {

@@ -48,6 +48,14 @@ public final class DistinctTable extends AggregateTable {
     }
 
     @Override
+    public void shortenWindow(TimeWindow shorterWindow) {
+        super.shortenWindow(shorterWindow);
+        if (hasTrees()) {
+            indexes.shortenWindow(shorterWindow);
+        }
+    }
+
+    @Override
     void loadText(byte[] array, int offset, int length) {
         textWords.encodeText(array, offset, length, entry, 1);
     }

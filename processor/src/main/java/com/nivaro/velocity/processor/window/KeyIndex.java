@@ -10,6 +10,7 @@ import static java.lang.Integer.numberOfTrailingZeros;
 
 import com.nivaro.velocity.processor.window.tree.Prefetcher;
 import com.nivaro.velocity.processor.window.tree.SlabAllocator;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -167,17 +168,30 @@ public final class KeyIndex {
     /**
      * Writes the tags from {@code position} up to {@link #getSegmentEnd}, and returns their count, which is at most {@link
      * #getMaxKeysPerSegment}. A tag can replace its hash in every call.
+     *
+     * @param idFilter selects the keys, unless it is null
      */
-    public int copyTags(long position, int[] tags) {
+    public int copyTags(long position, int[] tags, @Nullable IntPredicate idFilter) {
         int count = 0;
         long segment = directory.getAddress(position);
         for (long bucket = segment; keyCount > 0 && bucket < segment + segmentBytes; bucket += KeyBucket.BYTES) {
             for (int slots = matchUsedSlots(bucket); slots != 0; slots &= slots - 1) {
+                if (idFilter != null && !idFilter.test(getId(bucket, numberOfTrailingZeros(slots)))) {
+                    continue;
+                }
                 tags[count] = KeyBucket.getTag(bucket, numberOfTrailingZeros(slots));
                 count += getPosition(tags[count]) >= position ? 1 : 0;
             }
         }
         return count;
+    }
+
+    /** Moves the segment that has {@code position} to a lower slab if it can, and returns {@link #getSegmentEnd}. */
+    public long compactSegment(long position) {
+        if (keyCount > 0) {
+            directory.compactSegment(directory.getFirstPosition(position), segmentBytes);
+        }
+        return getSegmentEnd(position);
     }
 
     /** Returns the first position after the segment that has {@code position}. */

@@ -84,6 +84,18 @@ final class SegmentDirectory {
         Arrays.fill(handles, fromIndex, toIndex, handle);
     }
 
+    /** Replaces the segment that starts at {@code firstPosition} with a copy, if a lower slab has room for that. */
+    void compactSegment(long firstPosition, int byteCount) {
+        long handle = getHandle(firstPosition);
+        if (allocator.hasLowerRoom(allocator.getId(handle))) {
+            int keyCount = getKeyCount(firstPosition);
+            installSegment(firstPosition, getDepth(firstPosition), byteCount);
+            addKeyCount(firstPosition, keyCount);
+            RawMemory.copyBytes(SlabAllocator.getAddress(handle), getAddress(firstPosition), byteCount);
+            allocator.freeBlock(handle);
+        }
+    }
+
     /** Frees all segments. */
     void clearDirectory() {
         for (long position = 0; position < POSITION_COUNT; position += getPositionCount(position)) {

@@ -9,7 +9,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
  * again, so it stays at the earliest time whose window excludes them all, and is incomplete until log time gets there.
  */
 public final class TableClock {
-    private final TimeWindow window;
+    private TimeWindow window;
     private long completionTime;
     private EventTimes eventTimes = new EventTimes();
     private Runnable changeListener = () -> {};
@@ -74,6 +74,10 @@ public final class TableClock {
     /** Sets what follows each change of the completion time. */
     void setChangeListener(Runnable listener) {
         changeListener = listener;
+    }
+
+    void setWindow(TimeWindow shorterWindow) {
+        window = shorterWindow;
     }
 
     public TimeWindow getWindow() {

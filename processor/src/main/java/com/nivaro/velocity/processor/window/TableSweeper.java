@@ -16,7 +16,7 @@ final class TableSweeper {
     private final TreeTable table;
     private final RecordPool records;
     private final BlockCache blocks;
-    private final long sweepPassMillis;
+    private long sweepPassMillis;
 
     private int sweepPage;
     private long sweepLogTime;
@@ -28,7 +28,13 @@ final class TableSweeper {
         this.table = table;
         this.records = records;
         this.blocks = blocks;
-        sweepPassMillis = Math.max(MIN_SWEEP_PASS_MILLIS, windowMillis / SWEEP_PASSES_PER_WINDOW);
+        sweepPassMillis = computePassMillis(windowMillis);
+    }
+
+    /** Also makes a whole pass due. */
+    void shortenWindow(long windowMillis) {
+        sweepPassMillis = computePassMillis(windowMillis);
+        duePassFraction = 1;
     }
 
     /** Frees some detached tree nodes or cached blocks, or sweeps one page. Returns whether more work is due. */
@@ -52,6 +58,10 @@ final class TableSweeper {
             return true;
         }
         return table.getEntries().freeDetachedNodes(0) || isPageDue();
+    }
+
+    private static long computePassMillis(long windowMillis) {
+        return Math.max(MIN_SWEEP_PASS_MILLIS, windowMillis / SWEEP_PASSES_PER_WINDOW);
     }
 
     private boolean isPageDue() {

@@ -137,6 +137,10 @@ final class TreeTable {
         return entries.getOnlyEntry();
     }
 
+    void shortenWindow(TimeWindow window) {
+        sweeper.shortenWindow(window.getTypicalLengthMillis());
+    }
+
     boolean sweepSlice(long logTime, long cutoff) {
         return sweeper.sweepSlice(logTime, cutoff);
     }

@@ -363,6 +363,7 @@ public final class WindowStore implements AutoCloseable {
     }
 
     private void watchTables() {
+        isTableSweepBehind = true;
         usedTables.clear();
         Arrays.stream(otherTables).filter(AggregateTable::hasTrees).forEach(usedTables::add);
         Consumer<AggregateTable> creationListener = usedTables::add;

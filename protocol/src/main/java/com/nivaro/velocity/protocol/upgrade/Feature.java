@@ -45,6 +45,12 @@ public enum Feature {
     /** An operator can erase a primary key, and partitions remove its data from their files. */
     ERASURE(3),
 
+    /** A schema version can give a column a shorter window in place. */
+    SHORTENED_WINDOWS(4),
+
+    /** The metadata of a checkpoint has a sample of each stream's event times. */
+    STORED_TIME_SAMPLES(4),
+
     /** Manifests have checksums of the records, with which a replica proves a catch-up by records. */
     RECORD_CHECKSUMS(4),
 

@@ -30,7 +30,9 @@ public final class DecisionIdRules {
 
     static SuccessorRules selectRules(MetadataState state) {
         return new SuccessorRules(
-                !hasOldRules(state), getOrigin(state).lostSinceMillis() == 0 && state.getLossCount() == 0);
+                !hasOldRules(state),
+                getOrigin(state).lostSinceMillis() == 0 && state.getLossCount() == 0,
+                state.featureLevels().isActive(Feature.SHORTENED_WINDOWS));
     }
 
     /**

@@ -10,6 +10,11 @@ public interface NodeResources {
     @Nullable
     String getShortage();
 
+    /** See {@code ShardHost#isNearMemoryBudget}. */
+    default boolean isNearMemoryBudget() {
+        return false;
+    }
+
     /** Returns whether the disk has room, and the memory is within the part of the reserve that is for decisions. */
     boolean hasReserveForDecisions();
 

@@ -338,6 +338,11 @@ public final class ShardThread implements ShardHost {
     }
 
     @Override
+    public boolean isNearMemoryBudget() {
+        return resources.isNearMemoryBudget();
+    }
+
+    @Override
     public @Nullable String getResourceShortage() {
         return resources.getShortage();
     }

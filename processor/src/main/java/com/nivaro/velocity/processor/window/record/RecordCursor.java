@@ -4,6 +4,8 @@ import com.nivaro.velocity.processor.window.KeyIndex;
 import com.nivaro.velocity.processor.window.WindowStore;
 import com.nivaro.velocity.processor.window.tree.Prefetcher;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over the records of a {@link RecordTable} in the order of their hashes, in steps between which the table may
@@ -26,6 +28,7 @@ public final class RecordCursor {
     private int tagCount;
     private int tagIndex;
     private long nextPosition;
+    private @Nullable IntPredicate idFilter;
 
     public boolean isFinished() {
         return tagIndex == tagCount && nextPosition == KeyIndex.POSITION_COUNT;
@@ -38,6 +41,16 @@ public final class RecordCursor {
         nextPosition = 0;
     }
 
+    /** Makes a pass skip most records whose ids {@code filter} rejects. */
+    void setIdFilter(IntPredicate filter) {
+        idFilter = filter;
+    }
+
+    /** Returns whether the next step reads another segment of the index. */
+    boolean isAtSegmentEnd() {
+        return tagIndex == tagCount;
+    }
+
     /** Visits the keys of the next tag, which are seldom more than one. The pass must not be finished. */
     void visitNextRecords(RecordTable table, Prefetcher prefetcher, Visitor visitor) {
         KeyIndex index = table.index;
@@ -46,7 +59,7 @@ public final class RecordCursor {
                 tags = new int[index.getMaxKeysPerSegment()];
             }
             tagIndex = 0;
-            tagCount = index.copyTags(nextPosition, tags);
+            tagCount = index.copyTags(nextPosition, tags, idFilter);
             nextPosition = index.getSegmentEnd(nextPosition);
             if (tagCount == 0) {
                 return;

@@ -31,6 +31,7 @@ public final class RecordSnapshots {
     private final RecordStore store;
     private final OpenRecord record;
     private final Rows rows;
+    private boolean hasDroppedSection;
 
     public RecordSnapshots(RecordStore store) {
         this.store = store;
@@ -81,6 +82,9 @@ public final class RecordSnapshots {
                     }
                 }
             }
+        }
+        if (hasDroppedSection && !store.isCompacting()) {
+            store.requestCompaction();
         }
     }
 
@@ -153,6 +157,7 @@ public final class RecordSnapshots {
                 throw new MalformedDataException("window record has an invalid section with id=%s".formatted(id));
             }
             hasSpilledSection |= copiedRows.isSpilled();
+            hasDroppedSection |= section.isDropped();
             section.storedBytes += countsStoredBytes ? copiedRows.getLength() : 0;
             previousId = id;
         }

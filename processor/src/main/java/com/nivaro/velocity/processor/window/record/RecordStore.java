@@ -4,6 +4,7 @@ import com.nivaro.velocity.processor.window.AggregateTable;
 import com.nivaro.velocity.processor.window.EntryCursor;
 import com.nivaro.velocity.processor.window.KeyRecords;
 import com.nivaro.velocity.processor.window.TextWords;
+import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.processor.window.WindowKey;
 import com.nivaro.velocity.processor.window.WindowStore;
 import com.nivaro.velocity.processor.window.tree.Prefetcher;
@@ -48,6 +49,7 @@ public final class RecordStore implements KeyRecords {
 
     private Section[] liveSections = {};
     private AggregateTable[] tables = {};
+    private @Nullable RecordCompactor compactor;
     private long version;
     private long clockChangeCount;
     private boolean hasDamagedKey;
@@ -98,8 +100,16 @@ public final class RecordStore implements KeyRecords {
                     .filter(section -> !section.isDropped())
                     .toArray(Section[]::new);
             followColumns();
-            requestSweep();
+            requestCompaction();
         }
+    }
+
+    /** Gives a column a shorter window with the same buckets. */
+    public void shortenColumn(RecordColumn column, TimeWindow window) {
+        column.table().shortenWindow(window);
+        column.section().discardCutoff();
+        followColumns();
+        requestCompaction();
     }
 
     /** Adds the operands that the columns have staged for an event at {@code time}. A new event takes a {@link RecordUpdate}. */
@@ -197,6 +207,17 @@ public final class RecordStore implements KeyRecords {
         sweeper.slowPasses();
     }
 
+    /** Makes the next sweeps start a {@link RecordCompactor} again. */
+    public void requestCompaction() {
+        if (getKeyCount() > 0) {
+            compactor = new RecordCompactor(this);
+        }
+    }
+
+    public boolean isCompacting() {
+        return compactor != null;
+    }
+
     /** Makes the next sweeps visit every record. */
     public void requestSweep() {
         sweeper.requestPass();
@@ -214,7 +235,15 @@ public final class RecordStore implements KeyRecords {
 
     @Override
     public boolean sweepSlice(long logTime) {
-        return sweeper.sweepSlice(logTime);
+        if (compactor == null) {
+            return sweeper.sweepSlice(logTime);
+        }
+        if (!compactor.compactSlice(logTime)) {
+            compactor = null;
+            // Events can have moved records to the ranges that it had passed.
+            requestSweep();
+        }
+        return true;
     }
 
     @Override
@@ -324,6 +353,17 @@ public final class RecordStore implements KeyRecords {
         return isBlockFreed ? 1 : 1 - (double) record.getLength() / previousLength;
     }
 
+    /** Frees what has expired of a record, and moves it and its prefix to the lowest slabs that have room. */
+    void compactRecord(int hash, int id, long logTime) {
+        table.compactPrefix(table.getAddress(id));
+        record.openId(hash, id);
+        expireSections(logTime);
+        if (table.allocator.hasLowerRoom(id)) {
+            record.requestMove();
+        }
+        record.storeChanges();
+    }
+
     /** Frees what has expired of the open record. */
     void expireSections(long logTime) {
         followClocks();
@@ -377,7 +417,7 @@ public final class RecordStore implements KeyRecords {
                 .map(RecordColumn::table)
                 .toArray(AggregateTable[]::new);
         sweeper.setShortestWindow(Arrays.stream(liveSections)
-                .mapToLong(section -> section.window.getTypicalLengthMillis())
+                .mapToLong(Section::getLongestWindowMillis)
                 .min()
                 .orElse(Long.MAX_VALUE));
     }

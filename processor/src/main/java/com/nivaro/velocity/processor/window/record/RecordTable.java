@@ -28,7 +28,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
  * </pre>
  *
  * If the keys share prefixes, a stored key is the 32-bit id of its prefix and its last field. A prefix is a record whose
- * content is its reference count, and never moves.
+ * content is its reference count. It moves by way of a copy, to which its records switch one by one.
  */
 final class RecordTable implements AutoCloseable {
     static final int MAX_RECORD_BYTES = Character.MAX_VALUE;
@@ -46,10 +46,14 @@ final class RecordTable implements AutoCloseable {
     final SlabAllocator allocator = new SlabAllocator();
     final BlockCache blocks = new BlockCache(allocator);
     final KeyIndex index;
+    final KeyIndex prefixIndex;
+
+    /** Whether blocks bypass the cache, which would reuse those of the slabs that are being emptied. */
+    boolean isCompacting;
 
     private final WindowStore hasher;
     private final int prefixFieldCount;
-    private final KeyIndex prefixIndex;
+
     private final WindowKey prefixBuffer = new WindowKey();
     private final ByteWriter prefixBytes = new ByteWriter();
     private final ByteReader reader = new ByteReader();
@@ -106,11 +110,15 @@ final class RecordTable implements AutoCloseable {
     }
 
     int allocateRecord(int blockBytes) {
-        return allocator.getId(blocks.allocateBlock(blockBytes));
+        return allocator.getId(isCompacting ? allocator.allocateBlock(blockBytes) : blocks.allocateBlock(blockBytes));
     }
 
     void freeRecord(int id, int blockBytes) {
-        blocks.freeBlock(allocator.getHandle(id), blockBytes);
+        if (isCompacting) {
+            allocator.freeBlock(allocator.getHandle(id));
+        } else {
+            blocks.freeBlock(allocator.getHandle(id), blockBytes);
+        }
     }
 
     /** Moves a record if that helps to empty a slab, and returns the id with which to open it. It bypasses the cache, which would reuse the same slabs. */
@@ -154,10 +162,17 @@ final class RecordTable implements AutoCloseable {
         int id = getInt(record + KEY_OFFSET);
         long address = getAddress(id);
         if (addReferences(address, -1) == 0) {
-            prefixBytes.clear();
-            copyKey(address, KEY_OFFSET, prefixBytes);
-            prefixIndex.replaceId((int) hasher.hashKey(prefixBytes.getArray(), 0, prefixBytes.getSize()), id, NO_ID);
+            unindexPrefix(id);
             freeRecord(id, computeBlockBytes(getLength(address), getContentOffset(address)));
+        }
+    }
+
+    /** Gives a stored record a copy of its prefix in a lower slab, if one has room. */
+    void compactPrefix(long record) {
+        if (prefixFieldCount > 0 && allocator.hasLowerRoom(getInt(record + KEY_OFFSET))) {
+            int nextId = acquirePrefix(unindexPrefix(getInt(record + KEY_OFFSET)));
+            releaseKey(record);
+            putInt(record + KEY_OFFSET, nextId);
         }
     }
 
@@ -281,6 +296,19 @@ final class RecordTable implements AutoCloseable {
         int length = reader.getOffset() - key.getOffset();
         return prefix.wrap(
                 hasher.hashKey(key.getArray(), key.getOffset(), length), key.getArray(), key.getOffset(), length);
+    }
+
+    /** Removes a prefix from the index, unless a copy has replaced it there, and returns its key. */
+    private WindowKey unindexPrefix(int id) {
+        prefixBytes.clear();
+        copyKey(getAddress(id), KEY_OFFSET, prefixBytes);
+        byte[] array = prefixBytes.getArray();
+        WindowKey prefix =
+                prefixBuffer.wrap(hasher.hashKey(array, 0, prefixBytes.getSize()), array, 0, prefixBytes.getSize());
+        if (prefixIndex.findKey(prefix.getHash(), prefix) == id) {
+            prefixIndex.replaceId(prefix.getHash(), id, NO_ID);
+        }
+        return prefix;
     }
 
     private int acquirePrefix(WindowKey prefix) {

@@ -122,6 +122,13 @@ public abstract sealed class Section
         retentionEnd = retentionStart;
     }
 
+    final long getLongestWindowMillis() {
+        return Arrays.stream(columns)
+                .mapToLong(column -> column.table().getWindow().getTypicalLengthMillis())
+                .max()
+                .orElse(0);
+    }
+
     /** Returns whether all columns have been dropped. */
     final boolean isDropped() {
         return columns.length == 0;

@@ -173,6 +173,19 @@ public final class SlabAllocator implements AutoCloseable {
                 && ensurePartialSlabs(slabs.get(slabIndex).blockBytes).nextSetBit(0) < slabIndex;
     }
 
+    /** Returns whether a slab before that of the block has room for it. */
+    public boolean hasLowerRoom(int id) {
+        int slabIndex = getSlabIndex(id);
+        int emptyIndex = emptySlabs.nextSetBit(0);
+        int partialIndex = ensurePartialSlabs(slabs.get(slabIndex).blockBytes).nextSetBit(0);
+        return (emptyIndex >= 0 && emptyIndex < slabIndex) || (partialIndex >= 0 && partialIndex < slabIndex);
+    }
+
+    /** Returns a number above the index of every slab. */
+    public int getSlabLimit() {
+        return mappedSlabs.length();
+    }
+
     /** Returns the fraction of all possible slabs that the blocks would fill. */
     public double getFillRatio() {
         return (double) usedBytes / MAX_BLOCK_BYTES / MAX_SLAB_COUNT;
@@ -199,7 +212,7 @@ public final class SlabAllocator implements AutoCloseable {
         }
     }
 
-    private static int getSlabIndex(int id) {
+    public static int getSlabIndex(int id) {
         return (id >>> ID_OFFSET_BITS) - 1;
     }
 
