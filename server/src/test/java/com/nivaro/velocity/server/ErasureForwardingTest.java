@@ -5,6 +5,7 @@ import static com.nivaro.velocity.server.InProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.nivaro.velocity.client.Aggregates;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -31,6 +32,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cluster, and no client, takes an erasure to the composite keys in other partitions. */
 @Tag("extended")
@@ -121,6 +124,31 @@ final class ErasureForwardingTest {
                 waitUntil("the key is erased everywhere", () -> countServedPairs(client, card) == 0);
             }
             waitUntilFinished(client);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureRange.THIRD_LEVEL, FeatureRange.FOURTH_LEVEL})
+    void hidesTheFirstAndLastValuesOfOtherKeysThatAreTheErasedKey(int level) throws IOException {
+        String aggregates =
+                "{count: {function: count, window: 1h}, first: {function: first, field: card, window: 1h}, last: {function: last, field: card, window: 1h}}";
+        startCluster(SCHEMA + "      merchant: " + aggregates + "\n", level);
+        try (VelocityClient client = cluster.connectClient()) {
+            long time = System.currentTimeMillis();
+            for (String merchant : MERCHANTS) {
+                Event charge = Event.withId(merchant).with("merchant", merchant);
+                client.append(STREAM, charge.with("card", "kept").withTime(time - 1));
+                client.append(STREAM, charge.with("card", "erased").withTime(time));
+            }
+
+            client.erase(STREAM, "erased");
+
+            for (String merchant : MERCHANTS) {
+                Aggregates values = client.read(STREAM, "merchant", merchant).aggregates();
+                assertThat(values.getLong("count")).isEqualTo(2);
+                assertThat(values.getString("first")).isEqualTo("kept");
+                assertThat(values.getString("last")).isNull();
+            }
         }
     }
 

@@ -5,8 +5,10 @@ import com.nivaro.velocity.processor.aggregate.ValueCompiler.ValuePlan;
 import com.nivaro.velocity.processor.definition.AggregateDefinition;
 import com.nivaro.velocity.processor.definition.AggregateFunction;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.expression.MemberValues;
 import com.nivaro.velocity.processor.expression.MemberValues.Presence;
+import com.nivaro.velocity.processor.format.Tombstones;
 import com.nivaro.velocity.processor.window.TableClock;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.processor.window.WindowKey;
@@ -15,10 +17,12 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.AggregateValues;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +61,11 @@ public final class AggregateResults {
     private ValueCompiler.@Nullable ValueCode code;
 
     private final ByteWriter verbatimValue = new ByteWriter();
+
+    /** The ids of the aggregates that return primary keys, which {@link #tombstones} may hide. */
+    private final BitSet primaryKeyIds = new BitSet(0);
+
+    private Supplier<Tombstones> tombstones = () -> Tombstones.EMPTY;
 
     public AggregateResults(KeyDefinition key, ColumnStore columns) {
         this.key = key;
@@ -101,6 +110,15 @@ public final class AggregateResults {
                 .flatMap(Arrays::stream)
                 .distinct()
                 .toArray(Coverage[]::new);
+    }
+
+    /** Makes a {@code first} or {@code last} of a secondary key answer null in place of an erased primary key. No decision reads those. */
+    void hideErasedKeys(StreamDefinition stream, Supplier<Tombstones> source) {
+        tombstones = source;
+        for (int id = 0; key.isSecondary() && id < aggregates.length; id++) {
+            AggregateDefinition aggregate = aggregates[id];
+            primaryKeyIds.set(id, aggregate != null && stream.returnsPrimaryKey(aggregate));
+        }
     }
 
     /** Leaves out the {@link InexactColumns}, which no backfill corrects and no pending version waits for. */
@@ -341,7 +359,11 @@ public final class AggregateResults {
             writeDouble(index, answer);
         } else if (aggregate.function() == AggregateFunction.COUNT_DISTINCT) {
             AggregateValues.writeCount(answer, low, low > aggregate.cap());
-        } else if (high == 0) {
+        } else if (high == 0
+                || (primaryKeyIds.get(index)
+                        && tombstones
+                                .get()
+                                .containsKey(key.streamId(), getText(index).getArray(), 0))) {
             AggregateValues.writeNone(answer);
         } else if (aggregate.getValueClass() == String.class) {
             AggregateValues.writeText(answer, columns.getTextResult(column));

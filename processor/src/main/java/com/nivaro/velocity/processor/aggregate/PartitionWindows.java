@@ -157,6 +157,8 @@ public final class PartitionWindows implements AutoCloseable {
             KeyWindows key = currentWindows[index];
             plainKeys[index] = PlainKey.create(key);
             key.getColumns().getStore().shareClock(clock);
+            key.getResults()
+                    .hideErasedKeys(next.getStreams().get(key.getDefinition().streamId()), this::getTombstones);
             indexByLayout[key.getDefinition().streamId()][key.getLayoutId()] = index;
         }
     }

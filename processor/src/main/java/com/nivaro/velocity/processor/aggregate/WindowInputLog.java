@@ -48,6 +48,8 @@ public final class WindowInputLog implements AutoCloseable {
     private long totalBytes;
 
     /** The part of {@link #totalBytes} that a complete snapshot pass has made obsolete. */
+    private long retryValueBytes;
+
     private long supersededBytes;
 
     private boolean isRewound;
@@ -100,6 +102,7 @@ public final class WindowInputLog implements AutoCloseable {
 
     /** Adds a whole chunk that has no inputs, and is not of a secondary key. */
     void addChunk(ByteWriter chunk, long chunkExpiryTime) {
+        retryValueBytes += chunk.getSize();
         addChunk(chunk, false, chunkExpiryTime);
     }
 
@@ -141,6 +144,11 @@ public final class WindowInputLog implements AutoCloseable {
     /** Returns the size of all inputs since the partition was created, or of those that it has replayed and all later ones. */
     long getTotalBytes() {
         return totalBytes;
+    }
+
+    /** Returns the size of all chunks of {@link RecentValues}, which {@link #getTotalBytes} omits. */
+    long getRetryValueBytes() {
+        return retryValueBytes;
     }
 
     /** Returns the collected inputs, which are valid until {@link #releaseFrozenChunks}, and starts again with none. */

@@ -56,6 +56,7 @@ public final class WindowSnapshots {
     private boolean hasTables;
 
     private long passStartBytes;
+    private long passStartRetryValueBytes;
 
     private boolean hasCheckedRetention;
     private boolean isOverdue;
@@ -207,6 +208,7 @@ public final class WindowSnapshots {
 
     private void startPass() {
         passStartBytes = inputLog.getTotalBytes();
+        passStartRetryValueBytes = inputLog.getRetryValueBytes();
         passBytes = 0;
         timedBytes = 0;
         bytesPerMillisecond = Math.max(MIN_BYTES_PER_MILLISECOND, computeTimedRate());
@@ -252,8 +254,11 @@ public final class WindowSnapshots {
                 .sum();
     }
 
+    /** The files with values for retries wait for a pass too, and a stream can write those without any input. */
     private long getPassInputBytes() {
-        return inputLog.getTotalBytes() - passStartBytes - passBytes;
+        return Math.max(
+                inputLog.getTotalBytes() - passStartBytes - passBytes,
+                inputLog.getRetryValueBytes() - passStartRetryValueBytes);
     }
 
     private boolean isDue() {

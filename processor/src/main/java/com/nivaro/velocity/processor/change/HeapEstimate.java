@@ -9,6 +9,7 @@ import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.schema.AggregateHistory;
 import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.window.HashedDistinctTable;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -36,6 +37,7 @@ public final class HeapEstimate {
     private static final long AGGREGATE_NAME_BYTES = 50;
     private static final long SECTION_BYTES = 700;
     private static final long TREE_BYTES = 2900;
+    private static final long HASHED_DISTINCT_BYTES = 6000;
     private static final long DISTINCT_TREE_BYTES = 7300;
     private static final long RUNNING_COUNT_BYTES = 5400;
     private static final long RUNNING_SUM_BYTES = 14_500;
@@ -48,7 +50,7 @@ public final class HeapEstimate {
 
     /**
      * Throws {@link VelocityException} if {@code next} could exhaust the heap of the node with the most replicas. A version
-     * that needs no more than {@code previous}, which is null for a new cluster, is always accepted.
+     * whose declarations need no more than those of {@code previous}, which is null for a new cluster, is always accepted.
      */
     public static void requireFit(@Nullable Schema previous, Schema next, ClusterLayout layout, long heapBytes) {
         int partitionCount = layout.getPartitionCount();
@@ -58,9 +60,10 @@ public final class HeapEstimate {
                         .count())
                 .max()
                 .orElse(0);
-        long replicaBytes = estimateBytes(next, partitionCount);
+        long declaredBytes = estimateBytes(next, partitionCount);
+        long replicaBytes = declaredBytes + estimateHistoryBytes(next);
         if (replicaCount * replicaBytes > heapBytes / HEAP_DIVISOR
-                && (previous == null || replicaBytes > estimateBytes(previous, partitionCount))) {
+                && (previous == null || declaredBytes > estimateBytes(previous, partitionCount))) {
             throw new VelocityException(
                     ErrorCode.TOO_LARGE,
                     ("the schema can need %s MiB of JVM heap on a node with %s replicas, above the limit of %s MiB, which is half"
@@ -72,8 +75,17 @@ public final class HeapEstimate {
         }
     }
 
+    /** This part grows with almost every version, and the size of the metadata bounds it. */
+    private static long estimateHistoryBytes(Schema schema) {
+        long nameCount = schema.getStreams().stream()
+                .flatMap(stream -> stream.keys().stream())
+                .mapToLong(key -> key.aggregateNames().size())
+                .sum();
+        return BYTES_PER_COMPILED_BYTE * schema.getSource().compiled().length + AGGREGATE_NAME_BYTES * nameCount;
+    }
+
     private static long estimateBytes(Schema schema, int partitionCount) {
-        long bytes = BYTES_PER_COMPILED_BYTE * schema.getSource().compiled().length;
+        long bytes = 0;
         Map<List<Integer>, List<AggregateDefinition>> initialByKey = new HashMap<>();
         Map<List<Integer>, List<AggregateDefinition>> latestByKey = new HashMap<>();
         for (AggregateHistory.Entry entry : schema.getHistory().entries()) {
@@ -92,7 +104,6 @@ public final class HeapEstimate {
             for (KeyDefinition key : stream.keys()) {
                 List<Integer> keyId = List.of(stream.id(), key.index());
                 bytes += KEY_BYTES
-                        + AGGREGATE_NAME_BYTES * key.aggregateNames().size()
                         + estimateColumnBytes(
                                 Set.copyOf(KeyWindows.listColumns(latestByKey.getOrDefault(keyId, List.of()))),
                                 Set.copyOf(KeyWindows.listColumns(initialByKey.getOrDefault(keyId, List.of()))),
@@ -119,7 +130,11 @@ public final class HeapEstimate {
                 bytes += TREE_BYTES;
             } else {
                 bytes += SECTION_BYTES
-                        + (column.function() == AggregateFunction.COUNT_DISTINCT ? DISTINCT_TREE_BYTES : TREE_BYTES);
+                        + (column.function() != AggregateFunction.COUNT_DISTINCT
+                                ? TREE_BYTES
+                                : column.cap() <= HashedDistinctTable.MAX_CAP
+                                        ? HASHED_DISTINCT_BYTES
+                                        : DISTINCT_TREE_BYTES);
             }
         }
         return bytes

@@ -123,4 +123,20 @@ public record StreamDefinition(
         }
         return -1;
     }
+
+    /** Returns whether the values of {@code aggregate} are primary keys of this stream. */
+    public boolean returnsPrimaryKey(AggregateDefinition aggregate) {
+        FieldDefinition field = aggregate.field();
+        return aggregate.getValueClass() == String.class
+                && field != null
+                && field.id() == getPrimaryKey().field().id();
+    }
+
+    /** Returns whether other partitions than that of a primary key can answer with it, as part of a key or as a value. */
+    public boolean exposesPrimaryKeyElsewhere() {
+        return keys.stream()
+                .filter(KeyDefinition::isSecondary)
+                .anyMatch(key -> findPrimaryFieldIndex(key) >= 0
+                        || key.aggregates().stream().anyMatch(this::returnsPrimaryKey));
+    }
 }

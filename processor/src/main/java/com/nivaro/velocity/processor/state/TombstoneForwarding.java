@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the tombstones of a partition's own keys to all others as deltas, in the streams where a secondary key contains the
+ * Sends the tombstones of a partition's own keys to all others as deltas, in the streams where a secondary key contains or returns the
  * primary key. A stream's first {@link CommandType#FORWARD_TOMBSTONES} starts that. Each later erasure is sent by its own
  * command, and the earlier ones, the <b>backlog</b>, by further {@code FORWARD_TOMBSTONES}.
  */
@@ -151,8 +151,7 @@ public final class TombstoneForwarding {
         if (schema != cachedSchema) {
             cachedSchema = schema;
             forwardedStreamIds = schema.getStreams().stream()
-                    .filter(stream -> stream.keys().stream()
-                            .anyMatch(key -> key.isSecondary() && stream.findPrimaryFieldIndex(key) >= 0))
+                    .filter(StreamDefinition::exposesPrimaryKeyElsewhere)
                     .mapToInt(StreamDefinition::id)
                     .toArray();
         }

@@ -170,6 +170,37 @@ class WindowSnapshotsTest {
         }
     }
 
+    @Test
+    void deletesExpiredValuesForRetriesBesideAnIdleStream() {
+        Schema schema = Schema.parse("""
+                streams:
+                  calls: {fields: {card: string}, primary_key: card, aggregates: {card: {count_1m: {function: count, window: 1m}}}}
+                  idle: {fields: {card: string}, primary_key: card, aggregates: {card: {total: {function: count, window: lifetime}}}}
+                """, "idle.yaml");
+        try (TestReplica replica = new TestReplica(schema, 0, 1, 1)) {
+            long time = 1_000_000;
+            replica.activateThirdLevel(time);
+            PartitionWindows windows =
+                    replica.getState().getSecondaryKeyValues().windows();
+            for (int minute = 1; minute <= 100; minute++) {
+                time += 60_000;
+                replica.applyEntry(TestReplica.beginEntry(time), null);
+                RecentValues values = windows.getRecentValues();
+                for (int call = 0; call < 100; call++) {
+                    values.beginEvent(100L * minute + call, time);
+                    values.addLoadedValues(windows.getWindows(0, 0), false);
+                    values.endEvent();
+                }
+                replica.advanceCheckpoint();
+                replica.advanceCheckpoint();
+                replica.getState().sweep();
+            }
+
+            // The values of a minute take 800 bytes.
+            assertThat(replica.getWindowChunkBytes()).isLessThan(10_000);
+        }
+    }
+
     private static void appendEvent(TestReplica replica, int index, long time) {
         byte[] body = REQUESTS.encodeAppend("e" + index, "c" + index % KEY_COUNT, null, Map.of("amount", 2));
         replica.executeWrite(FrameType.APPEND, body, time);

@@ -467,6 +467,10 @@ class SchemaHistoryTest {
 
         addVersion(text.formatted(deviations));
         assertThat(addOnSmallHeap
+                        .apply(deviations.replace("d2:", "renamed:"), 2)
+                        .schemas())
+                .hasSize(3);
+        assertThat(addOnSmallHeap
                         .apply(deviations.substring(deviations.indexOf("d3:")), 2)
                         .schemas())
                 .hasSize(3);
