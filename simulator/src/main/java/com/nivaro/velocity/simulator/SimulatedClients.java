@@ -2,10 +2,13 @@ package com.nivaro.velocity.simulator;
 
 import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 
+import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.raft.log.LogEntry;
 import com.nivaro.velocity.simulator.cluster.ClusterObserver;
@@ -222,7 +225,10 @@ final class SimulatedClients implements ClusterObserver {
     }
 
     private int findPartition(Operation operation) {
-        return cluster.getLayout().findPartition(operation.getRoutingKey());
+        var key = new ByteWriter();
+        operation.listRoutingValues().forEach(value -> PackedText.write(key, value));
+        return ClusterLayout.findPartition(
+                key.getArray(), 0, key.getSize(), cluster.getLayout().getPartitionCount());
     }
 
     private static void completeAttempt(Attempt attempt, Response response) {

@@ -17,6 +17,7 @@ import com.nivaro.velocity.simulator.history.Operation.ExcludingAppend;
 import com.nivaro.velocity.simulator.history.Operation.Read;
 import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
 import com.nivaro.velocity.simulator.history.Operation.ReadEvent;
+import com.nivaro.velocity.simulator.history.PaymentQuery;
 import com.nivaro.velocity.simulator.history.Response;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,6 +33,7 @@ final class Simulation implements AutoCloseable {
     /** Ordinary faults outlast it, whereas no run reaches the default. */
     static final long SHORT_VOTER_SILENCE_NANOS = 150 * MILLISECOND;
 
+    private static final int ERASURE_LEVEL = 3;
     private static final long LIVENESS_TIMEOUT_NANOS = 10_000 * MILLISECOND;
     private static final long BACKFILL_TIMEOUT_NANOS = 2_000 * MILLISECOND;
 
@@ -40,6 +42,7 @@ final class Simulation implements AutoCloseable {
     final Scheduler scheduler;
     final Workload workload;
     final AccountWorkload accounts;
+    final PaymentWorkload payments;
 
     private final SplittableRandom random;
 
@@ -53,6 +56,7 @@ final class Simulation implements AutoCloseable {
         scheduler = cluster.getScheduler();
         workload = new Workload(clients, random.split());
         accounts = new AccountWorkload(clients);
+        payments = new PaymentWorkload(clients);
     }
 
     static Result runSeed(long seed, boolean hasMoves, Consumer<String> trace) {
@@ -60,7 +64,7 @@ final class Simulation implements AutoCloseable {
     }
 
     static Result runSeed(long seed, boolean hasMoves, boolean hasSchemaChanges, Consumer<String> trace) {
-        return runSeed(seed, hasMoves, hasSchemaChanges, false, trace);
+        return runSeed(seed, hasMoves, hasSchemaChanges, false, false, trace);
     }
 
     /**
@@ -69,11 +73,17 @@ final class Simulation implements AutoCloseable {
      * @param hasMoves whether the cluster has spare machines, and its map changes during the faults
      * @param hasSchemaChanges whether the schema changes during the faults, with backfills
      * @param forcesRealStore whether the replicas use the real store even if the seed is not a multiple of 4
+     * @param hasPurges whether the run has the {@link PurgeTraffic}, and lasts until the erased keys have left the files
      * @param trace gets a line for each fault, and after a failure for each exchange
      * @throws InvariantViolation if the run fails
      */
     static Result runSeed(
-            long seed, boolean hasMoves, boolean hasSchemaChanges, boolean forcesRealStore, Consumer<String> trace) {
+            long seed,
+            boolean hasMoves,
+            boolean hasSchemaChanges,
+            boolean forcesRealStore,
+            boolean hasPurges,
+            Consumer<String> trace) {
         SplittableRandom random = new SplittableRandom(seed);
         ClusterSettings settings = ClusterSettings.createRandom(random);
         if (hasMoves) {
@@ -82,12 +92,15 @@ final class Simulation implements AutoCloseable {
         if (forcesRealStore || seed % 4 == 0) {
             settings = settings.withRealStore();
         }
+        if (hasPurges) {
+            settings = settings.withFrequentPurges(random);
+        }
         if (seed % 3 == 0) {
             settings = settings.withVoterSilenceNanos(SHORT_VOTER_SILENCE_NANOS);
         }
         trace.accept(settings.toString());
         try (Simulation simulation = new Simulation(settings, random)) {
-            return simulation.runWithFaults(seed, hasMoves, hasSchemaChanges, trace);
+            return simulation.runWithFaults(seed, hasMoves, hasSchemaChanges, hasPurges, trace);
         } catch (InvariantViolation violation) {
             throw violation;
         } catch (RuntimeException exception) {
@@ -123,6 +136,7 @@ final class Simulation implements AutoCloseable {
         }
         accounts.readAllKeys();
         waitUntil("every node answers the final reads", clients::isIdle);
+        auditPayments();
         // All zones are up, so one node's wrong clocks excuse no label.
         for (Exchange exchange : exchanges.subList(firstReadIndex, exchanges.size())) {
             if (exchange.response() instanceof Response.Aggregates answer
@@ -131,12 +145,51 @@ final class Simulation implements AutoCloseable {
             }
         }
         HistoryChecker.checkHistory(
-                exchanges, clients.getSubmittedAppends(), clients.listUnansweredAttempts(), clockTolerance);
+                exchanges,
+                clients.getSubmittedAppends(),
+                clients.listUnansweredAttempts(),
+                clockTolerance,
+                cluster.getSchemas().hasChanged());
     }
 
     @Override
     public void close() {
         cluster.close();
+    }
+
+    private void auditPayments() {
+        List<PaymentQuery> queries = payments.listAllQueries();
+        cluster.listMembers().forEach(node -> payments.getReader().startAudit(node, queries, true));
+        waitUntil(
+                "every node answers the reads of payments",
+                () -> payments.getReader().isIdle() && clients.isIdle());
+    }
+
+    /** Sets what accompanies the workload, and when the highest feature level becomes active. */
+    private void scheduleCompanions(long seed, boolean hasPurges, long durationNanos) {
+        // Generators of their own leave the seed's other choices as they are.
+        SplittableRandom companionRandom = new SplittableRandom(~seed);
+        SplittableRandom paymentRandom = new SplittableRandom(Long.reverse(seed));
+        if (seed % 5 == 3) {
+            if (hasPurges) {
+                cluster.getFeatureActivation().holdAtLevel(ERASURE_LEVEL);
+                payments.setReadsCompositeKeys(false);
+            }
+            cluster.getFeatureActivation().delayActivation(companionRandom, durationNanos);
+        }
+        if (hasPurges) {
+            workload.disableOwnOperations();
+            workload.setCompanionOperation(() -> payments.startOperation(paymentRandom));
+        } else if (seed % 5 != 3) {
+            // Local keys and erasure need a higher feature level than the lowest.
+            workload.setCompanionOperation(() -> {
+                if (companionRandom.nextBoolean()) {
+                    accounts.startOperation(companionRandom);
+                } else {
+                    payments.startOperation(paymentRandom);
+                }
+            });
+        }
     }
 
     /** A joint configuration lasts a few milliseconds, so some faults are started by the configuration entries. */
@@ -179,28 +232,22 @@ final class Simulation implements AutoCloseable {
         }
     }
 
-    private Result runWithFaults(long seed, boolean hasMoves, boolean hasSchemaChanges, Consumer<String> trace) {
+    private Result runWithFaults(
+            long seed, boolean hasMoves, boolean hasSchemaChanges, boolean hasPurges, Consumer<String> trace) {
         Consumer<String> timedTrace = line -> trace.accept(scheduler.getNowNanos() / MILLISECOND + " ms: " + line);
         FaultInjector faults = new FaultInjector(cluster, workload, random.split(), timedTrace);
         cluster.getNodes().forEach(node -> scheduler.schedule(random.nextLong(20 * MILLISECOND), node::start));
         // A few long runs with rare faults reach what needs a lasting owner, such as the comparison of digests.
         boolean isLong = random.nextInt(50) == 0;
-        long durationNanos = (isLong ? 14_000 : 2_500) * MILLISECOND;
-        if (seed % 5 == 3) {
-            // Its own generator leaves the seed's other choices as they are.
-            cluster.getFeatureActivation().delayActivation(new SplittableRandom(~seed), durationNanos);
-        } else {
-            // Local keys need the highest feature level.
-            SplittableRandom accountRandom = new SplittableRandom(~seed);
-            workload.setCompanionOperation(() -> {
-                if (accountRandom.nextBoolean()) {
-                    accounts.startOperation(accountRandom);
-                }
-            });
+        long durationNanos = hasPurges ? PurgeTraffic.DURATION_NANOS : (isLong ? 14_000 : 2_500) * MILLISECOND;
+        scheduleCompanions(seed, hasPurges, durationNanos);
+        PurgeTraffic purges = hasPurges ? new PurgeTraffic(clients, payments, random.split(), timedTrace) : null;
+        if (purges != null) {
+            purges.scheduleTraffic();
         }
         clients.setDelayProbability(0.03);
         workload.scheduleOperations(100, durationNanos);
-        for (int count = isLong ? 2 : 2 + random.nextInt(14); count > 0; count--) {
+        for (int count = isLong ? 2 : hasPurges ? random.nextInt(8) : 2 + random.nextInt(14); count > 0; count--) {
             // A burst around each fault makes sure that it hits requests in every stage.
             long burstNanos = random.nextLong(random.nextInt(30) == 0 ? 40 * MILLISECOND : durationNanos);
             scheduler.schedule(burstNanos, () -> {
@@ -228,21 +275,25 @@ final class Simulation implements AutoCloseable {
                 waitUntil("every node serves", cluster::isServing);
                 waitUntil("no schema version is pending", cluster.getSchemas()::isSettled);
                 scheduler.runFor(BACKFILL_TIMEOUT_NANOS);
-                if (cluster.getSchemas().hasDroppedDecision()) {
+                if (cluster.getSchemas().hasDroppedDecision() && !hasPurges) {
                     workload.startDroppedDecision();
                 }
             }
             int firstCompleteIndex = cluster.getSchemas().hasSwitchedEarly() ? exchanges.size() : 0;
             auditHistory(faults.getClockTolerance());
             checkCompleteness(exchanges, firstCompleteIndex);
-            if (hasSchemaChanges && !hasMoves) {
+            if (purges != null) {
+                purges.checkPurges();
+                payments.setReadsCompositeKeys(true);
+                auditHistory(faults.getClockTolerance());
+            } else if (hasSchemaChanges && !hasMoves) {
                 timedTrace.accept("two zones lose their disks during a backfill");
                 new BackfillLossPhase(clients, random.split()).runPhase();
             }
             operator.stopWatching();
             // With its own generator, a change of the engine's timing does not change which of these faults a seed has.
             SplittableRandom diskRandom = new SplittableRandom(-seed);
-            if (!hasMoves && !hasSchemaChanges && diskRandom.nextInt(4) == 0) {
+            if (!hasMoves && !hasSchemaChanges && !hasPurges && diskRandom.nextInt(4) == 0) {
                 new PairedDiskFaults(this, diskRandom, timedTrace).runPhase();
             }
         } catch (RuntimeException exception) {
@@ -269,6 +320,9 @@ final class Simulation implements AutoCloseable {
                 .filter(Response.AccountOutcome.class::isInstance)
                 .forEach(outcome ->
                         counts.merge("account_outcome_" + ((Response.AccountOutcome) outcome).reason(), 1L, Long::sum));
+        if (!payments.getErasedCards().isEmpty()) {
+            counts.put("erased_cards", (long) payments.getErasedCards().size());
+        }
         counts.put("ownerships", (long) clients.getHistory().getOwnershipCount());
         return new Result(counts, exchanges);
     }

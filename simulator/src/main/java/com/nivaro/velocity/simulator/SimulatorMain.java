@@ -16,6 +16,7 @@ public final class SimulatorMain {
     private final boolean hasMoves;
     private final boolean hasSchemaChanges;
     private final boolean forcesRealStore;
+    private final boolean hasPurges;
     private final long endSeed;
     private final AtomicLong nextSeed;
     private final AtomicLong passedCount = new AtomicLong();
@@ -23,10 +24,16 @@ public final class SimulatorMain {
     private final Map<String, Long> eventCounts = new ConcurrentSkipListMap<>();
 
     private SimulatorMain(
-            boolean hasMoves, boolean hasSchemaChanges, boolean forcesRealStore, long firstSeed, long seedCount) {
+            boolean hasMoves,
+            boolean hasSchemaChanges,
+            boolean forcesRealStore,
+            boolean hasPurges,
+            long firstSeed,
+            long seedCount) {
         this.hasMoves = hasMoves;
         this.hasSchemaChanges = hasSchemaChanges;
         this.forcesRealStore = forcesRealStore;
+        this.hasPurges = hasPurges;
         nextSeed = new AtomicLong(firstSeed);
         endSeed = firstSeed + seedCount;
     }
@@ -36,26 +43,27 @@ public final class SimulatorMain {
         boolean hasMoves = remainingArguments.remove("--moves");
         boolean hasSchemaChanges = remainingArguments.remove("--schema-changes");
         boolean forcesRealStore = remainingArguments.remove("--real-store");
+        boolean hasPurges = remainingArguments.remove("--purges");
         String[] arguments = remainingArguments.toArray(String[]::new);
         if (arguments.length == 0
                 || arguments.length > 3
                 || !Arrays.stream(arguments).allMatch(argument -> argument.matches("\\d{1,9}"))) {
             System.err.println(
-                    "usage: simulator/run [--moves] [--schema-changes] [--real-store] FIRST_SEED [SEED_COUNT [THREAD_COUNT]]");
+                    "usage: simulator/run [--moves] [--schema-changes] [--real-store] [--purges] FIRST_SEED [SEED_COUNT [THREAD_COUNT]]");
             System.exit(2);
         }
         long firstSeed = Long.parseLong(arguments[0]);
         if (arguments.length == 1) {
-            System.out.println(
-                    Simulation.runSeed(firstSeed, hasMoves, hasSchemaChanges, forcesRealStore, System.out::println)
-                            .eventCounts());
+            System.out.println(Simulation.runSeed(
+                            firstSeed, hasMoves, hasSchemaChanges, forcesRealStore, hasPurges, System.out::println)
+                    .eventCounts());
             return;
         }
         int threadCount = arguments.length == 3
                 ? Integer.parseInt(arguments[2])
                 : Runtime.getRuntime().availableProcessors();
         boolean passed = new SimulatorMain(
-                        hasMoves, hasSchemaChanges, forcesRealStore, firstSeed, Long.parseLong(arguments[1]))
+                        hasMoves, hasSchemaChanges, forcesRealStore, hasPurges, firstSeed, Long.parseLong(arguments[1]))
                 .runSeeds(threadCount);
         System.exit(passed ? 0 : 1);
     }
@@ -85,7 +93,7 @@ public final class SimulatorMain {
                 return;
             }
             try {
-                Simulation.runSeed(seed, hasMoves, hasSchemaChanges, forcesRealStore, _ -> {})
+                Simulation.runSeed(seed, hasMoves, hasSchemaChanges, forcesRealStore, hasPurges, _ -> {})
                         .eventCounts()
                         .forEach((name, count) -> eventCounts.merge(name, count, Long::sum));
                 passedCount.incrementAndGet();

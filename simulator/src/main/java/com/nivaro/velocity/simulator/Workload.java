@@ -35,6 +35,7 @@ final class Workload {
     private final List<Append> charges = new ArrayList<>();
     private final List<Refund> refunds = new ArrayList<>();
     private @Nullable Runnable companionOperation;
+    private boolean runsOnlyCompanion;
     private int nextIdentity;
     private @Nullable Position lastPosition;
 
@@ -56,6 +57,11 @@ final class Workload {
         companionOperation = operation;
     }
 
+    /** Leaves the stream {@code transactions} empty. */
+    void disableOwnOperations() {
+        runsOnlyCompanion = true;
+    }
+
     /** Returns a new charge whose time the owner assigns. */
     Append createCharge(String card, String merchant, long amount) {
         return new Append(nextIdentity++, card, merchant, amount, Append.NO_TIME);
@@ -74,6 +80,9 @@ final class Workload {
     private void startOperation() {
         if (companionOperation != null) {
             companionOperation.run();
+        }
+        if (runsOnlyCompanion) {
+            return;
         }
         int choice = charges.isEmpty() ? 0 : random.nextInt(100);
         if (choice < 35) {

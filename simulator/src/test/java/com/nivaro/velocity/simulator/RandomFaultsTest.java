@@ -11,6 +11,7 @@ class RandomFaultsTest {
     private static final int SEED_COUNT = 100;
     private static final int MOVE_SEED_COUNT = 40;
     private static final int SCHEMA_SEED_COUNT = 12;
+    private static final int PURGE_SEED_COUNT = 6;
 
     @Test
     void keepsEveryInvariantAndReachesTheRecoveryPaths() {
@@ -18,6 +19,9 @@ class RandomFaultsTest {
                 .contains(
                         "checkpoint_transfers",
                         "delayed_feature_levels",
+                        "erased_cards",
+                        "history_queries",
+                        "reused_files",
                         "log_reads",
                         "restored_disks",
                         "wiped_disks",
@@ -64,6 +68,24 @@ class RandomFaultsTest {
     }
 
     @Test
+    void keepsEveryInvariantWhileErasedKeysArePurged() {
+        assertThat(runSeeds(PURGE_SEED_COUNT, false, false, true))
+                .contains(
+                        "purges",
+                        "transfers_of_records",
+                        "reused_files",
+                        "maintenance_steps_during_listings",
+                        "delayed_feature_levels");
+    }
+
+    @Test
+    void replaysTheSamePurgesFromTheSameSeed() {
+        Simulation.Result first = Simulation.runSeed(1, false, false, false, true, _ -> {});
+        assertThat(Simulation.runSeed(1, false, false, false, true, _ -> {}).equals(first))
+                .isTrue();
+    }
+
+    @Test
     void replaysTheSameHistoryFromTheSameSeed() {
         for (long seed = 1; seed <= 8; seed++) {
             boolean hasMoves = seed > 5;
@@ -74,18 +96,22 @@ class RandomFaultsTest {
         }
     }
 
-    /** Returns the names of the events that occurred. */
     private static Set<String> runSeeds(int seedCount, boolean hasMoves, boolean hasSchemaChanges) {
+        return runSeeds(seedCount, hasMoves, hasSchemaChanges, false);
+    }
+
+    /** Returns the names of the events that occurred. */
+    private static Set<String> runSeeds(int seedCount, boolean hasMoves, boolean hasSchemaChanges, boolean hasPurges) {
         Set<String> eventNames = new HashSet<>();
         for (long seed = 1; seed <= seedCount; seed++) {
             try {
-                eventNames.addAll(Simulation.runSeed(seed, hasMoves, hasSchemaChanges, _ -> {})
+                eventNames.addAll(Simulation.runSeed(seed, hasMoves, hasSchemaChanges, false, hasPurges, _ -> {})
                         .eventCounts()
                         .keySet());
             } catch (InvariantViolation violation) {
                 throw new AssertionError(
                         "replay with: simulator/run " + (hasMoves ? "--moves " : "")
-                                + (hasSchemaChanges ? "--schema-changes " : "") + seed,
+                                + (hasSchemaChanges ? "--schema-changes " : "") + (hasPurges ? "--purges " : "") + seed,
                         violation);
             }
         }

@@ -62,6 +62,19 @@ public record ClusterSettings(
                 true);
     }
 
+    /** Picks limits with which the real store purges within seconds, and a replica needs a transfer after each outage. */
+    public ClusterSettings withFrequentPurges(SplittableRandom random) {
+        return new ClusterSettings(
+                pickValue(random, 1, 1, 2),
+                maxShardCount,
+                pickValue(random, 0, 5),
+                raftOptions,
+                engineOptions.withCheckpointIntervalNanos(pickValue(random, 300, 600, 1000) * MILLISECOND),
+                initialNodeCount,
+                nodeCount,
+                true);
+    }
+
     public ClusterSettings withVoterSilenceNanos(long silenceNanos) {
         return new ClusterSettings(
                 partitionCount,

@@ -12,10 +12,12 @@ import com.nivaro.velocity.simulator.filesystem.SimulatedFileSystem;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A node's files, its shared log with group commit, and its marker, which lives in memory and is lost on reboot. */
 public final class Disk {
@@ -120,6 +122,22 @@ public final class Disk {
     public void setCheckpointsDamaged(boolean isDamaged) {
         files.forEach(replica -> replica.hasDamagedCheckpoint =
                 isDamaged && replica.store.getPoint().index() > 0);
+    }
+
+    /** Deletes what a node keeps for some minutes: spare files, and the files of failed transfers. */
+    public void expireTemporaryFiles() {
+        streamOpenStores().forEach(RealCheckpointStore::expireTemporaryFiles);
+    }
+
+    public boolean hasOutgoingSnapshot() {
+        return streamOpenStores().anyMatch(RealCheckpointStore::hasOutgoingSnapshot);
+    }
+
+    /** Returns a description of each file of a real store that contains one of the ASCII {@code texts}. */
+    public List<String> searchFiles(Collection<String> texts) {
+        return streamOpenStores()
+                .flatMap(store -> store.searchFiles(texts).stream())
+                .toList();
     }
 
     public void takeBackup() {
@@ -251,6 +269,12 @@ public final class Disk {
         files.set(partition, createEmptyFiles(partition)).store.closeStore();
         setVerified(partition, false);
         wasVerified[partition] = false;
+    }
+
+    private Stream<RealCheckpointStore> streamOpenStores() {
+        return files.stream()
+                .flatMap(replica ->
+                        replica.store instanceof RealCheckpointStore store && store.isOpen() ? Stream.of(store) : null);
     }
 
     private void markForRepair() {

@@ -10,11 +10,15 @@ import com.nivaro.velocity.simulator.store.SimulatedStore;
 import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
 import com.nivaro.velocity.storage.checkpoint.PartitionStore;
 import com.nivaro.velocity.storage.checkpoint.ReceiveOptions;
+import com.nivaro.velocity.storage.checkpoint.StorePurge;
+import com.nivaro.velocity.storage.file.Directories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +28,14 @@ final class RealCheckpointStore implements CheckpointStore {
         T runQuery(PartitionStore store) throws IOException;
     }
 
+    private static final int MAX_INTERLEAVED_STEP_COUNT = 40;
+
     private final SimulatedCluster cluster;
     private final int partition;
     private final SimulatedFileSystem fileSystem;
     private final SplittableRandom random;
     private final CheckpointOptions options;
+    private final long maintenanceStepNanos;
     private @Nullable SimulatedStore opened;
     private RecoveryPoint point = RecoveryPoint.EMPTY;
     private byte @Nullable [] metadata;
@@ -38,7 +45,14 @@ final class RealCheckpointStore implements CheckpointStore {
         this.partition = partition;
         this.fileSystem = fileSystem;
         random = cluster.splitRandom();
-        options = SimulatedStore.createOptions(cluster.getSettings().partitionCount(), random);
+        options = SimulatedStore.createOptions(cluster.getSettings().partitionCount(), random)
+                .withPurgeInterval(random.nextInt(3) * 700L);
+        maintenanceStepNanos = (random.nextInt(4) == 0 ? 150 : 10) * Scheduler.MILLISECOND;
+        fileSystem.setRenameListener(source -> {
+            if (source.startsWith(fileSystem.getPath(SimulatedStore.TRASH_DIRECTORY))) {
+                cluster.countEvent("reused_files");
+            }
+        });
     }
 
     @Override
@@ -72,7 +86,7 @@ final class RealCheckpointStore implements CheckpointStore {
     @Override
     public void queryHistory(StoredHistory.Query query) {
         runQuery(store -> {
-            store.queryHistory(query);
+            store.queryHistory(history -> query.runQuery(new InterleavedHistory(history, this::interleaveMaintenance)));
             return true;
         });
     }
@@ -124,10 +138,66 @@ final class RealCheckpointStore implements CheckpointStore {
         return opened == null ? 0 : opened.store().getTransfers().getRequestedIndex();
     }
 
-    /** Runs a step of a merge or a compaction, or else loads filters. Returns false if neither is due, or on failure. */
+    StorePurge getPurge() {
+        return getOpened().store().getPurge();
+    }
+
+    long getMaintenanceStepNanos() {
+        return maintenanceStepNanos;
+    }
+
+    /** Also continues the cleanup of a purge, which a node polls. */
+    void expireTemporaryFiles() {
+        tryUpdate("cleanups", false, store -> {
+            getOpened().expireTemporaryFiles(fileSystem, partition);
+            return tryCompleteCleanup(store);
+        });
+    }
+
+    boolean hasOutgoingSnapshot() {
+        return runQuery(
+                _ -> Directories.listChildren(SimulatedStore.getPartitionDirectory(fileSystem, partition)).stream()
+                        .anyMatch(child -> String.valueOf(child.getFileName()).startsWith("outgoing-")));
+    }
+
+    List<String> searchFiles(Collection<String> texts) {
+        return fileSystem.searchFiles(texts);
+    }
+
+    /** Runs a step of a merge, a compaction or a purge, or else loads filters. Returns false if none is due, or on failure. */
     boolean tryRunMaintenance() {
-        return tryUpdate("maintenance_steps", false, PartitionStore::tryRunMaintenance)
+        return tryRunMaintenanceStep()
+                || tryUpdate("cleanups", false, RealCheckpointStore::tryCompleteCleanup)
                 || tryUpdate("filter_loads", false, _ -> getOpened().storage().tryLoadFilterPlanes());
+    }
+
+    private boolean tryRunMaintenanceStep() {
+        boolean neededCleanup = getPurge().needsCleanup();
+        boolean hasRun = tryUpdate("maintenance_steps", false, PartitionStore::tryRunMaintenance);
+        if (!neededCleanup && getPurge().needsCleanup()) {
+            cluster.countEvent("purges");
+        }
+        return hasRun;
+    }
+
+    /** The model of the log has no files. */
+    private static boolean tryCompleteCleanup(PartitionStore store) throws IOException {
+        return store.getPurge().needsCleanup() && store.getPurge().tryCompleteCleanup(() -> () -> true);
+    }
+
+    /** The steps have a thread of their own, because the reader has the buffers and the locks of this one. */
+    private void interleaveMaintenance() {
+        if (random.nextInt(3) == 0) {
+            int maxStepCount = random.nextInt(1, MAX_INTERLEAVED_STEP_COUNT);
+            CompletableFuture.runAsync(
+                            () -> {
+                                for (int count = 0; count < maxStepCount && tryRunMaintenanceStep(); count++) {
+                                    cluster.countEvent("maintenance_steps_during_listings");
+                                }
+                            },
+                            Thread::startVirtualThread)
+                    .join();
+        }
     }
 
     /** Makes a random operation of the next update fail, if it has enough. */

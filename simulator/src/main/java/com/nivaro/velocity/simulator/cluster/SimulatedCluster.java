@@ -143,6 +143,27 @@ public final class SimulatedCluster implements AutoCloseable {
                       - {condition: "params.amount <= event.amount - event.released", reason: exceeds_hold}
                     update: {released: "event.released + params.amount", card_held: "state.card_held - params.amount"}
                   block_card: {target: key, key: card, parameters: {blocked: bool}, update: {card_blocked: params.blocked}}
+              payments:
+                fields: {card: string, merchant: string, amount: int, note: string}
+                mutable_fields: {refunded: {type: int, default: 0}}
+                primary_key: card
+                composite_keys: {merchant_card: [merchant, card]}
+                state: {decision_count: {type: int, default: 0}}
+                aggregates:
+                  card: &payment_aggregates
+                    count: {function: count, window: lifetime}
+                    refunded: {function: sum, field: refunded, window: lifetime}
+                    recent: {function: count, window: %1$sms}
+                  merchant: *payment_aggregates
+                  merchant_card: *payment_aggregates
+                decisions:
+                  authorize: {target: append, update: {decision_count: "state.decision_count + 1"}}
+                  refund:
+                    target: event
+                    parameters: {amount: {type: int, min: 1}, note: string}
+                    require:
+                      - {condition: "params.amount <= event.amount - event.refunded", reason: exceeds_refundable_amount}
+                    update: {refunded: "event.refunded + params.amount", decision_count: "state.decision_count + 1"}
             """.formatted(SHORT_WINDOW_MILLIS, LONG_WINDOW_MILLIS, RESOLUTION_MILLIS, DISTINCT_CAP, RETENTION_MILLIS),
             "simulator");
 

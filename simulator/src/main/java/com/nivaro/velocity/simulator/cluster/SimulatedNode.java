@@ -169,6 +169,12 @@ public final class SimulatedNode {
                 .toList();
     }
 
+    public boolean hasUnpurgedKeys() {
+        return shards.stream()
+                .anyMatch(shard ->
+                        shard.getShard().getStatus().counters().containsKey(ShardStatus.UNPURGED_ERASURE_COUNT));
+    }
+
     public long getOutboxBytes() {
         return getOutboxBytes(_ -> true);
     }

@@ -19,11 +19,22 @@ public final class SimulatedSchemas {
     private final SimulatedCluster cluster;
     private final List<String> texts =
             new ArrayList<>(List.of(SimulatedCluster.SCHEMA.getSource().text()));
-    private Schema latest = SimulatedCluster.SCHEMA;
+    private Schema initial = SimulatedCluster.SCHEMA;
+    private Schema latest = initial;
     private boolean hasSwitchedEarly;
 
     SimulatedSchemas(SimulatedCluster cluster) {
         this.cluster = cluster;
+    }
+
+    /**
+     * Shortens the windows of the hard limits, whose allowed lateness delays every purge by minutes. No node may have
+     * started, and the run must not use their streams.
+     */
+    public void shortenLimitWindows() {
+        texts.set(0, texts.getFirst().replace("window: 1h", "window: 1s"));
+        initial = Schema.parse(texts.getFirst(), "simulator");
+        latest = initial;
     }
 
     /** Commits the next version, which reaches each running node after a random delay. */
@@ -35,6 +46,8 @@ public final class SimulatedSchemas {
                         .replace(
                                 "field: refunded, window: lifetime",
                                 "field: refunded, window: lifetime, where: " + condition)
+                        // After an erasure, a secondary key's sum becomes complete only together with a new count.
+                        .replace("count, window: lifetime", "count, window: lifetime, where: " + condition)
                         .replace("function: min,", "function: min, where: %s,".formatted(condition))
                         .replace("where: event.refunded == 0", "where: event.refunded == 0 && " + condition)
                         .replace("where: outcome.approved", "where: outcome.approved && " + condition)
@@ -55,6 +68,10 @@ public final class SimulatedSchemas {
         return !texts.getLast().contains(DROPPED_DECISION);
     }
 
+    public boolean hasChanged() {
+        return latest.getVersion() > 1;
+    }
+
     /** Returns whether a version has served without being pending first, so that aggregates could be incomplete. */
     public boolean hasSwitchedEarly() {
         return hasSwitchedEarly;
@@ -68,6 +85,10 @@ public final class SimulatedSchemas {
                         .map(ReplicaReport::schema)
                         .allMatch(report -> report.revision() == latest.getRevision()
                                 && report.damagedColumns().isEmpty());
+    }
+
+    Schema getInitialSchema() {
+        return initial;
     }
 
     void sendVersion(SimulatedNode node) {

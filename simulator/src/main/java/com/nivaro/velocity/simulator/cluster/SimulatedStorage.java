@@ -198,7 +198,7 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
             CheckpointStore sourceStore = source.getDisk().getFiles(partition).store;
             CheckpointAncestry ancestry = hasRecordChecksums()
                     ? new LineageAncestry(
-                            SimulatedCluster.SCHEMA,
+                            cluster.getSchemas().getInitialSchema(),
                             partition,
                             cluster.getLayout().getPartitionCount())
                     : CheckpointAncestry.UNKNOWN;
@@ -236,6 +236,20 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
                 files.store instanceof RealCheckpointStore store ? store.getRequestedIndex() : 0);
     }
 
+    @Override
+    public long getPurgedOffset() {
+        return files.store instanceof RealCheckpointStore store && store.isOpen()
+                ? store.getPurge().getPurgedOffset()
+                : PartitionStorage.super.getPurgedOffset();
+    }
+
+    @Override
+    public long computePurgeWindowTime() {
+        return files.store instanceof RealCheckpointStore store && store.isOpen()
+                ? store.getPurge().computeWindowTime()
+                : 0;
+    }
+
     private boolean hasRecordChecksums() {
         return shard.getFeatureGate().isActive(Feature.RECORD_CHECKSUMS);
     }
@@ -243,7 +257,7 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
     private RestoredCheckpoint restoreState() {
         CheckpointStore store = files.store;
         var state = new PartitionState(
-                SimulatedCluster.SCHEMA,
+                cluster.getSchemas().getInitialSchema(),
                 partition,
                 cluster.getLayout().getPartitionCount(),
                 random.nextLong(),
@@ -263,7 +277,7 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
     private void startMaintenance() {
         if (files.store instanceof RealCheckpointStore store) {
             runUpdate(
-                    10 * MILLISECOND,
+                    store.getMaintenanceStepNanos(),
                     () -> store.isOpen() && store.tryRunMaintenance() ? this::startMaintenance : () -> {});
         }
     }

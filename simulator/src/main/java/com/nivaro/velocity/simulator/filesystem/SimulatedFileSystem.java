@@ -1,6 +1,8 @@
 package com.nivaro.velocity.simulator.filesystem;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileStore;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystemException;
@@ -9,9 +11,12 @@ import java.nio.file.PathMatcher;
 import java.nio.file.WatchService;
 import java.nio.file.attribute.UserPrincipalLookupService;
 import java.nio.file.spi.FileSystemProvider;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +28,7 @@ public final class SimulatedFileSystem extends FileSystem {
 
     private final SimulatedProvider provider;
     private Predicate<Path> isSyncIgnored = _ -> false;
+    private Consumer<Path> renameListener = _ -> {};
     private @Nullable FileFault scheduledFault;
     private int operationsUntilFault;
     private int remainingFailureCount;
@@ -93,6 +99,29 @@ public final class SimulatedFileSystem extends FileSystem {
     /** Makes an fsync of the matching paths do nothing, to show that a test notices a missing one. */
     public void ignoreSyncs(Predicate<Path> isIgnored) {
         isSyncIgnored = isIgnored;
+    }
+
+    /** Sets what runs with the former path after each rename. */
+    public void setRenameListener(Consumer<Path> listener) {
+        renameListener = listener;
+    }
+
+    /** Returns the name of each file that contains one of the ASCII {@code texts}, with that text. */
+    public List<String> searchFiles(Collection<String> texts) {
+        List<String> findings = new ArrayList<>();
+        for (DirectoryTree.Entry entry : tree.listFiles()) {
+            if (entry.findInode() instanceof RegularFile file) {
+                ByteBuffer bytes = ByteBuffer.allocate((int) file.size());
+                file.readBytes(bytes, 0);
+                String content = new String(bytes.array(), StandardCharsets.ISO_8859_1);
+                texts.stream().filter(content::contains).forEach(text -> findings.add(entry.name() + ": " + text));
+            }
+        }
+        return findings;
+    }
+
+    void onRenamed(Path source) {
+        renameListener.accept(source);
     }
 
     boolean isSyncIgnored(Path path) {

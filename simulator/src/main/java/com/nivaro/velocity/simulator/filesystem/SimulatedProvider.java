@@ -111,6 +111,7 @@ final class SimulatedProvider extends FileSystemProvider {
         Entry targetEntry = tree.getEntry(target);
         requireNoChildren(targetEntry.findInode(), target);
         tree.renameEntry(tree.getEntry(source), targetEntry);
+        fileSystem.onRenamed(source);
     }
 
     @Override

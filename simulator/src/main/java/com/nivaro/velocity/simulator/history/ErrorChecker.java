@@ -53,6 +53,7 @@ final class ErrorChecker {
             case Operation.AccountWrite(AccountRequest.Charge charge) ->
                 code == ErrorCode.EVENT_REJECTED
                         || (code == ErrorCode.INVALID_INPUT && charge.time() != Operation.Append.NO_TIME);
+            case Operation.PaymentWrite _, Operation.PaymentRead _ -> code == ErrorCode.ERASED;
             case Bind(Refund refund) -> isExpectedRefusal(refund, code);
             case Refund refund when refund.amount() < 1 -> code == ErrorCode.INVALID_INPUT;
             case Refund refund -> refund.isDropped() && code == ErrorCode.UNKNOWN_DECISION;
@@ -89,12 +90,14 @@ final class ErrorChecker {
             case Bound answer -> results.withAnswer(!answer.isNew());
             case Decided answer -> results.withAnswer(answer.isReplayed());
             case Response.AccountOutcome answer -> results.withAnswer(answer.isReplayed());
+            case Response.PaymentEffect answer -> results.withAnswer(answer.isReplayed());
             default -> results;
         });
     }
 
     private void addResult(Operation operation, UnaryOperator<CallResults> update) {
-        if (operation instanceof Write) {
+        // No answer to an erasure says whether its own attempt took effect.
+        if (operation instanceof Write && !(operation instanceof Operation.PaymentWrite(PaymentRequest.Erasure _))) {
             Object payload = switch (operation) {
                 case ExcludingAppend(Append append) -> append;
                 case Operation.FeatureAppend request -> request.append();

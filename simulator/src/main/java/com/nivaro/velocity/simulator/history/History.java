@@ -50,6 +50,12 @@ public final class History {
         } else if (exchange.operation() instanceof Operation.AccountWrite write
                 && exchange.response() instanceof Response.AccountOutcome answer) {
             checkDurability(write.request().id(), answer.position(), exchange);
+        } else if (exchange.response() instanceof Response.PaymentEffect answer) {
+            switch (((Operation.PaymentWrite) exchange.operation()).request()) {
+                case PaymentRequest.Charge charge -> checkDurability(charge.id(), answer.position(), exchange);
+                case PaymentRequest.Refund refund -> checkDurability(refund.id(), answer.position(), exchange);
+                default -> {}
+            }
         }
     }
 

@@ -81,7 +81,8 @@ public final class HistoryChecker {
             List<Exchange> exchanges,
             List<Append> submittedAppends,
             List<Operation> unansweredAttempts,
-            ClockTolerance clocks) {
+            ClockTolerance clocks,
+            boolean hasBackfills) {
         HistoryChecker checker = new HistoryChecker(new Model(exchanges, submittedAppends), clocks);
         List<Operation> effectiveAttempts = Stream.concat(
                         unansweredAttempts.stream(),
@@ -98,6 +99,8 @@ public final class HistoryChecker {
         new FeatureSetChecker(checker.model, clocks, checker::getSeenOffset, effectiveAttempts).checkAnswers(exchanges);
         ErrorChecker.checkErrors(exchanges, unansweredAttempts, checker.model);
         AccountChecker.checkHistory(exchanges);
+        exchanges.forEach(new PaymentChecker(
+                new PaymentModel(exchanges, unansweredAttempts), checker::getSeenOffset, hasBackfills)::checkExchange);
     }
 
     private static boolean mayHaveApplied(Exchange exchange) {
@@ -120,6 +123,9 @@ public final class HistoryChecker {
             case Decided answer when !answer.isReplayed() -> checkWriteOrder(answer.position(), exchange);
             case Response.AccountOutcome answer
             when !answer.isReplayed() -> checkWriteOrder(answer.position(), exchange);
+            case Response.PaymentEffect answer
+            when !answer.isReplayed() -> checkWriteOrder(answer.position(), exchange);
+            case Response.PaymentEffect _, Response.PaymentValues _ -> {}
             case ReadAnswer answer -> checkRead((Read) exchange.operation(), answer, exchange);
             case Bound _, Decided _, Done _, FeedPage _, Response.AccountOutcome _, Response.AccountValues _ -> {}
         }

@@ -43,6 +43,10 @@ public enum Invariant {
     P4_SECONDARY_FEATURES_EXCLUDE_EVENT,
     /** A refused attempt has no effect, a conflict is final, and only the documented errors leave a binding. */
     ERRORS_KEEP_THEIR_PROMISES,
+    /** No write of a key follows its erasure, and no read at or after it has the key's data. */
+    ERASED_KEY_IS_HIDDEN,
+    /** Once a replica reports an erasure as purged, none of its files has the key. */
+    ERASED_KEY_IS_PURGED,
     /** A valid request is not refused as invalid. */
     NO_UNEXPECTED_ERROR,
     /** No node throws, as it does when one of its own invariants fails. */

@@ -10,6 +10,13 @@ public sealed interface Operation {
     /** Returns the key whose partition serves the request. */
     String getRoutingKey();
 
+    /** Returns the fields of that key, of which only a composite secondary key has several. */
+    default List<String> listRoutingValues() {
+        return this instanceof PaymentRead(PaymentQuery.AggregateQuery query, Bounds _)
+                ? query.values()
+                : List.of(getRoutingKey());
+    }
+
     /** Returns the charge that this operation appends, or null. */
     default @Nullable Append findAppend() {
         return switch (this) {
@@ -72,7 +79,7 @@ public sealed interface Operation {
         }
     }
 
-    /** Erases a card in its own partition. The history checker does not model its effect. */
+    /** Erases a card of the stream {@code transactions}. The history checker models only a {@link PaymentRequest.Erasure}. */
     record Erase(String card) implements Write {
         @Override
         public String getRoutingKey() {
@@ -126,6 +133,24 @@ public sealed interface Operation {
         @Override
         public String getRoutingKey() {
             return values.getFirst();
+        }
+    }
+
+    /** Writes to the stream {@code payments}. */
+    record PaymentWrite(PaymentRequest request) implements Write {
+        @Override
+        public String getRoutingKey() {
+            return request instanceof PaymentRequest.Binding binding
+                    ? WireFormat.formatIdentity(binding.refund().id())
+                    : request.card();
+        }
+    }
+
+    /** Reads the stream {@code payments}. */
+    record PaymentRead(PaymentQuery query, Bounds bounds) implements Read {
+        @Override
+        public String getRoutingKey() {
+            return query.getRoutingKey();
         }
     }
 

@@ -124,6 +124,22 @@ public sealed interface Response {
     /** Answers an {@link Operation.AccountRead}. */
     record AccountValues(ReadHeader header, List<Optional<?>> values) implements Response {}
 
+    /** Answers an {@link Operation.PaymentWrite}; {@code isReplayed} if an earlier attempt may have had the effect. */
+    record PaymentEffect(PaymentResult.Effect effect, boolean isReplayed) implements Answer {
+        @Override
+        public Position position() {
+            return effect.position();
+        }
+    }
+
+    /** Answers an {@link Operation.PaymentRead}. */
+    record PaymentValues(ReadHeader header, PaymentResult result) implements Answer {
+        @Override
+        public Position position() {
+            return header.position();
+        }
+    }
+
     /** A charge as a replica stores it. */
     record StoredEvent(long time, Position position, String merchant, long amount, long refunded) {}
 

@@ -35,6 +35,8 @@ import com.nivaro.velocity.simulator.history.Operation.ExcludingAppend;
 import com.nivaro.velocity.simulator.history.Operation.ExpiringAppend;
 import com.nivaro.velocity.simulator.history.Operation.FeatureAppend;
 import com.nivaro.velocity.simulator.history.Operation.FenceDecisions;
+import com.nivaro.velocity.simulator.history.Operation.PaymentRead;
+import com.nivaro.velocity.simulator.history.Operation.PaymentWrite;
 import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
 import com.nivaro.velocity.simulator.history.Operation.ReadEvent;
 import com.nivaro.velocity.simulator.history.Operation.ReadFeed;
@@ -91,6 +93,10 @@ public final class WireFormat {
         return IDENTITY_PREFIX + identity + ".";
     }
 
+    static int parseIdentity(String text) {
+        return Integer.parseInt(text, IDENTITY_PREFIX.length(), text.length() - 1, 10);
+    }
+
     static void forEachIdentity(byte[] payload, IntConsumer action) {
         Matcher matcher = IDENTITY.matcher(new String(payload, StandardCharsets.ISO_8859_1));
         while (matcher.find()) {
@@ -104,6 +110,8 @@ public final class WireFormat {
             case Append _, ExcludingAppend _, FeatureAppend _, ExpiringAppend _ -> FrameType.APPEND;
             case AccountWrite(AccountRequest request) ->
                 request instanceof AccountRequest.Charge ? FrameType.APPEND : FrameType.DECIDE;
+            case PaymentWrite write -> PaymentWireFormat.getFrameType(write.request());
+            case PaymentRead read -> PaymentWireFormat.getFrameType(read.query());
             case Bind _ -> FrameType.BIND;
             case Operation.Erase _ -> FrameType.ERASE;
             case Refund _ -> FrameType.DECIDE;
@@ -129,6 +137,8 @@ public final class WireFormat {
             }
             case AccountWrite(AccountRequest request) -> AccountWireFormat.writeRequest(request, writer);
             case AccountRead read -> AccountWireFormat.writeRead(read, writeBounds(read.bounds(), writer));
+            case PaymentWrite write -> PaymentWireFormat.writeRequest(write.request(), writer);
+            case PaymentRead read -> PaymentWireFormat.writeQuery(read.query(), writeBounds(read.bounds(), writer));
             case Bind bind -> writeRefund(bind.refund(), writer);
             case Operation.Erase(String card) -> PackedText.write(writer.writeVarLong(STREAM), card);
             case Refund refund -> writeRefund(refund, writer);
@@ -171,6 +181,10 @@ public final class WireFormat {
             case AccountWrite(AccountRequest request) -> AccountWireFormat.readOutcome(request, partition, reader);
             case AccountRead _ ->
                 new AccountValues(readHeader(partition, reader), AccountWireFormat.readValues(reader));
+            case PaymentWrite write -> PaymentWireFormat.readEffect(write.request(), partition, reader);
+            case PaymentRead read ->
+                new Response.PaymentValues(
+                        readHeader(partition, reader), PaymentWireFormat.readResult(read.query(), partition, reader));
             case Operation.Erase _ ->
                 new Stored(ErasureAnswer.read(reader, partition).position(), false);
             case Bind _ -> {
@@ -290,7 +304,7 @@ public final class WireFormat {
                         .anyMatch(value -> value.orElseThrow() instanceof AggregateValues.Incomplete));
     }
 
-    private static Map<Integer, Long> readSources(ByteReader reader) {
+    static Map<Integer, Long> readSources(ByteReader reader) {
         Map<Integer, Long> offsets = new TreeMap<>();
         for (int count = reader.readCount(); count > 0; count--) {
             offsets.put(reader.readVarInt(), reader.readVarLong());

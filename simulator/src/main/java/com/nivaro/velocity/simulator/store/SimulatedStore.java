@@ -8,20 +8,26 @@ import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
 import com.nivaro.velocity.storage.checkpoint.PartitionStore;
 import com.nivaro.velocity.storage.checkpoint.ReceiveOptions;
 import com.nivaro.velocity.storage.checkpoint.StoredCheckpoint;
+import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.history.HistoryOptions;
 import com.nivaro.velocity.storage.history.segment.SegmentOptions;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A real {@link PartitionStore} for the life of one process, with seeded salts, no pacing and no background thread. */
 public record SimulatedStore(CheckpointStorage storage, PartitionStore store) implements AutoCloseable {
-    /** Picks sizes that are often tiny, so that a few records reach sealing, merges in steps and compaction. */
+    /** Has the files that wait for their deletion or reuse. */
+    public static final String TRASH_DIRECTORY = "/state/trash";
+
+    /** Picks sizes that are often tiny, so that a few records reach sealing, merges in steps, compaction and reused files. */
     public static CheckpointOptions createOptions(int partitionCount, SplittableRandom random) {
         var segments = new SegmentOptions(
                 pickValue(random, 1, 3, 1000), pickValue(random, 1, 200_000, 1 << 24), pickValue(random, 1, 3, 64));
-        var history = new HistoryOptions(segments, pickValue(random, 50, 1000, 1 << 25), pickValue(random, 8, 200));
+        var history = new HistoryOptions(segments, pickValue(random, 50, 1000, 1 << 25), pickValue(random, 8, 200), 1);
         return new CheckpointOptions(partitionCount, history, Long.MAX_VALUE, Long.MAX_VALUE);
     }
 
@@ -33,6 +39,7 @@ public record SimulatedStore(CheckpointStorage storage, PartitionStore store) im
                 fileSystem.getPath("/state"), options, random.split(), MoreExecutors.newDirectExecutorService());
         try {
             storage.getFilterCache().setBudgetBytes(pickValue(random, 0, 1000, 1 << 30));
+            storage.updateSpareFiles(pickValue(random, 0, 200_000, 1 << 30, 1 << 30));
             return new SimulatedStore(storage, storage.openPartition(partition));
         } catch (IOException failure) {
             storage.close();
@@ -61,6 +68,20 @@ public record SimulatedStore(CheckpointStorage storage, PartitionStore store) im
                     : null;
         } finally {
             sending.join();
+        }
+    }
+
+    public static Path getPartitionDirectory(SimulatedFileSystem fileSystem, int partition) {
+        return fileSystem.getPath("/state/partition-" + partition);
+    }
+
+    /** Deletes the spare files and the files that failed transfers have received. */
+    public void expireTemporaryFiles(SimulatedFileSystem fileSystem, int partition) throws IOException {
+        storage.updateSpareFiles(0);
+        storage.updateSpareFiles(Long.MAX_VALUE);
+        for (String name : List.of("incoming", "catch-up")) {
+            Directories.deleteRecursively(
+                    getPartitionDirectory(fileSystem, partition).resolve(name));
         }
     }
 

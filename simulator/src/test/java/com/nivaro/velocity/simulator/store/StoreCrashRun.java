@@ -221,8 +221,7 @@ final class StoreCrashRun implements AutoCloseable {
                 while (getStore().tryRunMaintenance()) {}
             }
             // They would be deleted after some minutes.
-            Directories.deleteRecursively(fileSystem.getPath("/state/partition-0/incoming"));
-            Directories.deleteRecursively(fileSystem.getPath("/state/partition-0/catch-up"));
+            opened.expireTemporaryFiles(fileSystem, 0);
             for (int count = 0; count < 2; count++) {
                 getStore().getPurge().tryCompleteCleanup(() -> () -> true);
             }

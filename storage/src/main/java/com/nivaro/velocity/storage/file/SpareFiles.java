@@ -22,11 +22,12 @@ public final class SpareFiles {
     /** Expired events stay on disk for this much longer. */
     static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-    private static final long MIN_FILE_BYTES = FileShrinker.STEP_BYTES;
+    public static final long MIN_FILE_BYTES = FileShrinker.STEP_BYTES;
 
     private record Spare(long byteCount, long addedNanos, boolean mayHaveErasedKey) {}
 
     private final LongSupplier clock;
+    private final long minFileBytes;
 
     /** Oldest first. */
     private final Map<Path, Spare> sparesByPath = new LinkedHashMap<>();
@@ -35,11 +36,20 @@ public final class SpareFiles {
     private long limitBytes;
 
     public SpareFiles() {
-        this(MonotonicClock::nanoTime);
+        this(MIN_FILE_BYTES);
+    }
+
+    public SpareFiles(long minFileBytes) {
+        this(MonotonicClock::nanoTime, minFileBytes);
     }
 
     SpareFiles(LongSupplier clock) {
+        this(clock, MIN_FILE_BYTES);
+    }
+
+    private SpareFiles(LongSupplier clock, long minFileBytes) {
         this.clock = clock;
+        this.minFileBytes = minFileBytes;
     }
 
     /** Moves {@code path} to {@code sparePath} and returns true, if it is a large file without another link that fits the limit. */
@@ -48,7 +58,7 @@ public final class SpareFiles {
             return false;
         }
         long byteCount = Files.size(path);
-        if (byteCount < MIN_FILE_BYTES
+        if (byteCount < minFileBytes
                 || totalBytes + byteCount > limitBytes
                 || !Files.getAttribute(path, "unix:nlink").equals(1)) {
             return false;

@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
 /** What the history stores of one node share. Thread-safe. */
 public final class HistoryResources implements AutoCloseable {
     final FilterCache filterCache = new FilterCache(0);
-    final SpareFiles spareFiles = new SpareFiles();
+    final SpareFiles spareFiles;
     final HistoryOptions options;
     final Pacer appendPacer;
     final Pacer mergePacer;
@@ -31,6 +31,7 @@ public final class HistoryResources implements AutoCloseable {
         this.appendPacer = appendPacer;
         this.mergePacer = mergePacer;
         this.random = random;
+        spareFiles = new SpareFiles(options.minSpareFileBytes());
     }
 
     /** Its budget is 0 until it is set. */
