@@ -18,6 +18,13 @@ Damage in such a file is only a warning as well. Otherwise a target that verifie
 
 The first draft wanted to compare the partitions' lineages, which would also cover the time after a loss. They lie behind the windows in a checkpoint, and can be decoded only into a whole state.
 
+## A damaged end of the log
+
+A crash is most likely to damage the newest objects, and nearly none of them holds an erasure. With only the rule above, the ordinary restore of such an archive would need the option, and operators would learn to always give it. A deleted end, in turn, would have gone unnoticed.
+
+After each object, the follower therefore writes an `ErasureWatermark`: the number of that object, and of the last one with an erasure. An unreadable object between the two is proven to hold none, and a log that ends before the second has lost one.
+A flag in each object's header would not survive the damage that it is for. The watermark costs one request per object, at the same time as the nonce, and a pass over the object's entries.
+
 ## Streams that the backup lacks
 
 A tombstone's digest includes the id of its stream, and the key itself is unknown. The restored cluster may add the same streams in another order.

@@ -13,7 +13,7 @@ The verification ignored every cut whose base it did not find, because that is h
 `TargetVerification` first reads what a restore of the latest cut reads: the base, and the log from there, with the restore's own check of continuity. An archive without a cut gets an error and no verdict.
 An earlier cut whose base is gone gives a warning. It cannot be told from an interrupted prune, and the latest cut does not need it.
 
-The follower checks the catalog and the names and sizes of all files at its start, and then the catalog and eight partitions every second (`BaseCheck`). After a loss it writes no cut until a new base is complete, so archived decisions wait, and status reports the lag.
+The follower checks the catalog and the names and sizes of all files at its start, and then every second the catalog, eight partitions and the names of 1,000 objects of the log since the base (`BaseCheck`). After a loss it writes no cut until a new base is complete, so archived decisions wait, and status reports the lag.
 
 ## Test
 
@@ -21,4 +21,4 @@ The follower checks the catalog and the names and sizes of all files at its star
 
 ## Cost
 
-Nine more requests per second to a bucket. A verification reads the log since the last base twice. A changed byte inside a file of the base is still found only by `backup verify`.
+Ten more requests per second to a bucket. A verification reads the log since the last base twice. A changed byte inside a file of the base is still found only by `backup verify`.

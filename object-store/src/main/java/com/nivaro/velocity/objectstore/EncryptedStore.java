@@ -108,6 +108,11 @@ public final class EncryptedStore implements ObjectStore {
     }
 
     @Override
+    public @Nullable String takeDeletionWarning() {
+        return store.takeDeletionWarning();
+    }
+
+    @Override
     public void deleteUnfinishedWrites() throws IOException {
         store.deleteUnfinishedWrites();
     }

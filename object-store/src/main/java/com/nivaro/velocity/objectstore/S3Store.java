@@ -12,10 +12,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
@@ -38,6 +40,7 @@ public final class S3Store implements ObjectStore {
 
     private final Bucket bucket;
     private final Duration timeout;
+    private final AtomicReference<@Nullable String> deletionWarning = new AtomicReference<>();
 
     /** Sends no request. */
     public S3Store(String location, BucketSettings settings) throws IOException {
@@ -169,14 +172,22 @@ public final class S3Store implements ObjectStore {
     @Override
     public void deleteObject(String name) throws IOException {
         try {
-            bucket.sendRequest(
+            DeleteObjectResponse response = bucket.sendRequest(
                     "delete",
                     name,
                     client -> client.deleteObject(
                             request -> request.bucket(bucket.name()).key(bucket.prefix() + name)));
+            if (Boolean.TRUE.equals(response.deleteMarker())) {
+                deleteVersions(name);
+            }
         } catch (NoSuchFileException _) {
             // AWS answers with 204 here, and some other servers with 404.
         }
+    }
+
+    @Override
+    public @Nullable String takeDeletionWarning() {
+        return deletionWarning.getAndSet(null);
     }
 
     @Override
@@ -204,6 +215,17 @@ public final class S3Store implements ObjectStore {
     @Override
     public void close() {
         bucket.client().close();
+    }
+
+    /** A bucket's policy or object lock can forbid that on purpose. */
+    private void deleteVersions(String name) {
+        try {
+            VersionDeletion.deleteVersions(bucket, name);
+        } catch (IOException failure) {
+            deletionWarning.set(
+                    "the bucket has versioning, and keeps the deleted content, with any erased key, until a lifecycle rule expires it: "
+                            + failure.getMessage());
+        }
     }
 
     private boolean hasContent(String name, byte[] content) throws IOException {

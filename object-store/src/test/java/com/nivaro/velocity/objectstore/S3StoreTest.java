@@ -24,6 +24,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
+import software.amazon.awssdk.services.s3.model.ObjectVersion;
 
 /** A real server, behind a proxy that makes it slow, down, full, or wrong. */
 final class S3StoreTest {
@@ -60,6 +63,32 @@ final class S3StoreTest {
     static void stopServer() {
         if (server != null) {
             server.close();
+        }
+    }
+
+    @Test
+    void deletesEveryVersionInABucketWithVersioningOrSaysThatItCannot() throws IOException {
+        BucketSettings settings = SeaweedServer.createSettings(proxy.getEndpoint(), SeaweedServer.SECRET_KEY, TIMEOUT);
+        try (S3Client client = settings.createClient();
+                var versioned = new S3Store("s3://versioned/target", settings)) {
+            client.createBucket(request -> request.bucket("versioned"));
+            client.putBucketVersioning(request -> request.bucket("versioned")
+                    .versioningConfiguration(versioning -> versioning.status(BucketVersioningStatus.ENABLED)));
+            for (String name : List.of("a", "a", "ab")) {
+                versioned.writeObject(name, output -> output.write(1));
+            }
+            versioned.deleteObject("a");
+            assertThat(versioned.takeDeletionWarning()).isNull();
+            assertThat(client.listObjectVersions(request -> request.bucket("versioned"))
+                            .versions())
+                    .extracting(ObjectVersion::key)
+                    .containsExactly("target/ab");
+
+            proxy.setFault((head, upstream) -> head.contains("versionId=")
+                    ? FaultyProxy.createError(403, "AccessDenied", "denied")
+                    : upstream.forwardRequest());
+            versioned.deleteObject("ab");
+            assertThat(versioned.takeDeletionWarning()).contains("versioning", "AccessDenied");
         }
     }
 

@@ -75,6 +75,11 @@ public final class RestoreCommand implements Callable<Integer> {
                     "Restore a backup of a cluster from release 0.1.0, although a repeated decision can get another id.")
     private boolean allowsNewDecisionIds;
 
+    @Option(
+            names = "--allow-unread-erasures",
+            description = "Go on although a recorded erasure cannot be read, so that its key can return.")
+    private boolean allowsUnreadErasures;
+
     @Option(names = "--json", description = "Print the result as JSON.")
     private boolean isJson;
 
@@ -108,6 +113,7 @@ public final class RestoreCommand implements Callable<Integer> {
                         until,
                         skipsFence ? Fencing.NONE : fencing,
                         requirements -> checkConfiguration(requirements, config)));
+        restore.checkErasures(allowsUnreadErasures, System.err::println);
         UUID clusterId = config == null
                 ? restoreLocalCluster(restore, Objects.requireNonNull(directory))
                 : restoreNode(restore, config);

@@ -26,11 +26,13 @@ import com.nivaro.velocity.server.restore.NodeRestore;
 import com.nivaro.velocity.server.restore.StoredBackups;
 import com.nivaro.velocity.server.storage.StoredPartition;
 import com.nivaro.velocity.storage.backup.ObjectStore;
+import com.nivaro.velocity.storage.backup.StagingDirectory;
 import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
 import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
 import com.nivaro.velocity.storage.checkpoint.PartitionStore;
 import com.nivaro.velocity.storage.file.Directories;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -82,6 +84,12 @@ public final class ExportCommand implements Callable<Integer> {
     private @Nullable String backupId;
 
     @Option(
+            names = "--allow-unread-erasures",
+            description =
+                    "With --backup: go on although a recorded erasure cannot be read, so that its key can appear.")
+    private boolean allowsUnreadErasures;
+
+    @Option(
             names = "--secret-file",
             paramLabel = "F",
             description = "With --backup: the cluster's secret, without which hashes lack its tag.")
@@ -106,8 +114,9 @@ public final class ExportCommand implements Callable<Integer> {
         }
         if (backupLocation != null) {
             exportBackup(backupLocation);
-        } else if (backupId != null || secretFile != null || store.hasKey()) {
-            throw new IllegalArgumentException("--id, --secret-file and --key-file need --backup");
+        } else if (backupId != null || secretFile != null || store.hasKey() || allowsUnreadErasures) {
+            throw new IllegalArgumentException(
+                    "--allow-unread-erasures, --id, --secret-file and --key-file need --backup");
         } else {
             exportCluster();
         }
@@ -134,6 +143,7 @@ public final class ExportCommand implements Callable<Integer> {
     private void exportBackup(String location) throws IOException {
         try (ObjectStore objects = store.openStore(location)) {
             NodeRestore backup = new StoredBackups(objects).openBackup(backupId);
+            backup.checkErasures(allowsUnreadErasures, System.err::println);
             Schema schema = backup.getSchema();
             String hashPrefix = findHashPrefix(backup, schema.getStreams().get(getStreamId(schema.getDescriptor())));
             writeFile(
@@ -145,8 +155,10 @@ public final class ExportCommand implements Callable<Integer> {
                         Directories.deleteRecursively(file.getWorkDirectory());
                         int partitionCount = backup.getPartitionCount();
                         var restoredCount = new AtomicInteger();
-                        try (var storage = new CheckpointStorage(
-                                file.getWorkDirectory(), CheckpointOptions.createUnpaced(partitionCount))) {
+                        try (var staging = new StagingDirectory(Files.createDirectories(file.getWorkDirectory()));
+                                var storage = new CheckpointStorage(
+                                        staging.getPath().resolve("state"),
+                                        CheckpointOptions.createUnpaced(partitionCount))) {
                             Map<Integer, StoredPartition> partitions = backup.restoreStores(storage, _ -> {
                                 int count = restoredCount.incrementAndGet();
                                 output.reportProgress(() ->

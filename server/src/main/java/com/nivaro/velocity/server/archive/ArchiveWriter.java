@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.archive;
 import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.storage.archive.ArchiveHeader;
 import com.nivaro.velocity.storage.archive.ArchiveLog;
+import com.nivaro.velocity.storage.archive.ErasureWatermark;
 import com.nivaro.velocity.storage.archive.LogSection;
 import com.nivaro.velocity.storage.archive.TakeoverRequest;
 import com.nivaro.velocity.storage.archive.TargetProof;
@@ -34,6 +35,7 @@ final class ArchiveWriter {
     private final TakeoverRequest takeover;
     private final FailureHandler failureHandler;
     private final Consumer<String> progressListener;
+    private ErasureWatermark watermark = ErasureWatermark.NONE;
     private String markerId = "";
     private String previousAnnotation = "";
     private String handledTakeoverVersion = "";
@@ -78,9 +80,15 @@ final class ArchiveWriter {
             waitForTakeover(header.sequence());
         }
         runSteps(() -> requireAppend(header.withWriterId(nextToken), sections));
+        Step advanceWatermark = () -> watermark = watermark.writeSuccessor(log.store(), header, sections);
         if (hasCut) {
             nextSlot = 1 - nextSlot;
-            runSteps(() -> proof.replaceNonce(nextSlot, header.sequence(), annotation), this::requireAdoptedFiles);
+            runSteps(
+                    () -> proof.replaceNonce(nextSlot, header.sequence(), annotation),
+                    this::requireAdoptedFiles,
+                    advanceWatermark);
+        } else {
+            runSteps(advanceWatermark);
         }
     }
 

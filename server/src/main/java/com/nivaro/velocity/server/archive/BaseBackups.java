@@ -40,6 +40,9 @@ final class BaseBackups implements AutoCloseable {
     /** Counts the gaps, because a backup that has started before one is no base. */
     private int gapCount;
 
+    /** That of the newest object that is known to be stored. */
+    private volatile long lastSequence;
+
     private long logBytes;
     private long baseLogBytes;
     private long nextAttemptNanos = MonotonicClock.nanoTime();
@@ -90,6 +93,7 @@ final class BaseBackups implements AutoCloseable {
 
     /** Counts the object that has just been written, and starts a backup if one is due. */
     synchronized void recordObject(ArchiveHeader header, long byteCount, long schemaRevision) {
+        lastSequence = header.sequence();
         logBytes += byteCount;
         boolean isDue = base == null
                 || logBytes - baseLogBytes >= options.maxLogBytes()
@@ -123,7 +127,7 @@ final class BaseBackups implements AutoCloseable {
 
     private void checkBase(BaseCheck check, boolean checksAll) {
         Base checked = findBase();
-        String problem = checked == null ? null : check.findProblem(checked, checksAll);
+        String problem = checked == null ? null : check.findProblem(checked, lastSequence, checksAll);
         synchronized (this) {
             // A base is pruned only after it has been replaced.
             if (problem == null || !Objects.equals(checked, base)) {
@@ -143,7 +147,9 @@ final class BaseBackups implements AutoCloseable {
             long revision = Schema.parseHistory(
                             BackupSettings.decode(catalog.settings()).schemas())
                     .getRevision();
-            long timeMillis = catalog.cutTime().toEpochMilli();
+            // Disputed cluster time can be hours back, and the next base would then be due at once.
+            long timeMillis =
+                    Math.max(catalog.cutTime().toEpochMilli(), last.latestCut().timeMillis());
             synchronized (this) {
                 if (gapCount == startGapCount) {
                     base = new Base(catalog.getId(), last.sequence() + 1, revision, timeMillis);
@@ -152,7 +158,15 @@ final class BaseBackups implements AutoCloseable {
             }
             options.reportProgress("base id=%s is complete: copied %s of %s MiB"
                     .formatted(catalog.getId(), result.copiedBytes() >> 20, catalog.getByteCount() >> 20));
-            ArchivePruning.pruneArchive(target, timeMillis - options.retention().toMillis());
+            // One clock that is ahead must not shorten the retention.
+            ArchivePruning.pruneArchive(
+                    target,
+                    Math.min(timeMillis, System.currentTimeMillis())
+                            - options.retention().toMillis());
+            String warning = target.getStore().takeDeletionWarning();
+            if (warning != null) {
+                options.reportProgress("warning: " + warning);
+            }
         } catch (IOException | RuntimeException failure) {
             options.reportProgress("retrying the base or the pruning: " + failure.getMessage());
             synchronized (this) {

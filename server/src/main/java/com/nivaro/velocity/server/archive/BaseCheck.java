@@ -1,29 +1,41 @@
 package com.nivaro.velocity.server.archive;
 
 import com.nivaro.velocity.storage.archive.ArchiveHeader.Base;
+import com.nivaro.velocity.storage.archive.ArchiveLog;
 import com.nivaro.velocity.storage.backup.BackupCatalog;
 import com.nivaro.velocity.storage.backup.BackupTarget;
 import com.nivaro.velocity.storage.backup.ParallelTasks;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import java.io.IOException;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Checks that the catalog of a base is intact and that its files exist, without reading them. One thread uses it at a time. */
+/**
+ * Checks that the catalog of a base is intact, and that its files and the objects that continue it exist, without reading
+ * them. One thread uses it at a time.
+ */
 final class BaseCheck {
     /** The listing of each is a request to a bucket. */
     private static final int PARTITIONS_PER_CHECK = 8;
 
+    /** One request lists them. */
+    private static final int OBJECTS_PER_CHECK = 1000;
+
     private final BackupTarget target;
     private int nextPartition;
+    private long nextSequence;
 
     BaseCheck(BackupTarget target) {
         this.target = target;
     }
 
-    /** Checks the next partitions in turn, unless {@code checksAll}. Returns null unless a file is proven to be lost. */
+    /**
+     * Checks the next partitions in turn, unless {@code checksAll}, and the next objects up to {@code lastSequence}. Returns
+     * null unless a file is proven to be lost.
+     */
     @Nullable
-    String findProblem(Base base, boolean checksAll) {
+    String findProblem(Base base, long lastSequence, boolean checksAll) {
         try {
             BackupCatalog catalog = target.readCatalog(base.id());
             int partitionCount = catalog.getPartitionCount();
@@ -36,6 +48,7 @@ final class BaseCheck {
                             .toList(),
                     PARTITIONS_PER_CHECK,
                     index -> target.requireFiles(catalog, index % partitionCount));
+            requireNextObjects(base, lastSequence);
             return null;
         } catch (DamagedStoreException damage) {
             return String.valueOf(damage.getMessage());
@@ -43,5 +56,20 @@ final class BaseCheck {
             // That says nothing about the files, and the follower reports a store that it cannot write.
             return null;
         }
+    }
+
+    private void requireNextObjects(Base base, long lastSequence) throws IOException {
+        var log = new ArchiveLog(target.getStore());
+        long firstSequence = nextSequence < base.firstSequence() || nextSequence > lastSequence
+                ? base.firstSequence()
+                : nextSequence;
+        long endSequence = Math.min(lastSequence + 1, firstSequence + OBJECTS_PER_CHECK);
+        Set<Long> sequences = log.listObjects(firstSequence, endSequence).keySet();
+        for (long sequence = firstSequence; sequence < endSequence; sequence++) {
+            if (!sequences.contains(sequence)) {
+                log.readHeader(sequence);
+            }
+        }
+        nextSequence = endSequence > lastSequence ? 0 : endSequence;
     }
 }

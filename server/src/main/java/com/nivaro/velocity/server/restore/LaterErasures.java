@@ -8,6 +8,7 @@ import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.protocol.codec.LittleEndian;
 import com.nivaro.velocity.server.backup.BackupSettings;
 import com.nivaro.velocity.storage.archive.ArchiveLog;
+import com.nivaro.velocity.storage.archive.ErasureWatermark;
 import com.nivaro.velocity.storage.backup.BackupCatalog;
 import com.nivaro.velocity.storage.backup.BackupFile;
 import com.nivaro.velocity.storage.backup.BackupTarget;
@@ -52,12 +53,17 @@ final class LaterErasures {
                 .limit(catalog.getPartitionCount())
                 .toList();
         var log = new ArchiveLog(target.getStore());
+        // It is read first, because a follower can still be running.
+        ErasureWatermark watermark = ErasureWatermark.readWatermark(target.getStore());
         NavigableSet<Long> sequences = log.listObjects().navigableKeySet();
         var backups = new BackupErasureSearch(target, catalog, unreadFiles, this::addErasures);
         backups.searchBackups(!sequences.isEmpty());
+        if (watermark.erasureSequence() > (sequences.isEmpty() ? 0 : sequences.last())) {
+            unreadFiles.addProblem(log.formatLocation(watermark.erasureSequence()) + " is missing", true);
+        }
         if (!sequences.isEmpty()) {
             new LogErasureSearch(log, sequences, backups, unreadFiles)
-                    .searchLog(point.log())
+                    .searchLog(point.log(), watermark)
                     .forEach(this::addErasures);
         }
         ParallelTasks.runForEach(

@@ -6,6 +6,7 @@ import com.nivaro.velocity.storage.archive.ArchiveHeader;
 import com.nivaro.velocity.storage.archive.ArchiveHeader.Base;
 import com.nivaro.velocity.storage.archive.ArchiveHeader.Entries;
 import com.nivaro.velocity.storage.archive.ArchiveLog;
+import com.nivaro.velocity.storage.archive.ErasureWatermark;
 import com.nivaro.velocity.storage.archive.LogSection;
 import com.nivaro.velocity.storage.backup.BackupCatalog;
 import com.nivaro.velocity.storage.backup.ParallelTasks;
@@ -46,7 +47,8 @@ final class LogErasureSearch {
     }
 
     /** The restore itself fails on a damaged object in {@code restoredRange}. */
-    Collection<RecordedErasures> searchLog(RestorePoint.@Nullable LogRange restoredRange) throws IOException {
+    Collection<RecordedErasures> searchLog(RestorePoint.@Nullable LogRange restoredRange, ErasureWatermark watermark)
+            throws IOException {
         long endSequence = sequences.last() + 1;
         boolean isNewestRun = true;
         while (true) {
@@ -62,7 +64,8 @@ final class LogErasureSearch {
                         || sequence > restoredRange.lastSequence()
                         || !(failure.getValue() instanceof DamagedStoreException)) {
                     unreadFiles.addProblem(
-                            UnreadFiles.describeFailure(log.formatLocation(sequence), failure.getValue()), isNeeded);
+                            UnreadFiles.describeFailure(log.formatLocation(sequence), failure.getValue()),
+                            isNeeded && !watermark.provesNoErasure(sequence));
                 }
             }
             if (isNewestRun) {
@@ -112,14 +115,13 @@ final class LogErasureSearch {
     /** The first base after a gap is the only record of the erasures within that gap. */
     private void reportMissingBase() {
         List<BackupCatalog> catalogs = backups.listCatalogs();
-        long newestMillis =
-                catalogs.isEmpty() ? 0 : catalogs.getFirst().cutTime().toEpochMilli();
+        long newestSequence = catalogs.isEmpty() ? 0 : catalogs.getFirst().sequence();
         headerBySequence.values().stream()
                 .map(LogErasureSearch::findBase)
                 .distinct()
                 .forEach(base -> {
                     if (base != null
-                            && base.timeMillis() > newestMillis
+                            && BackupCatalog.parseSequence(base.id()) > newestSequence
                             && !backups.listIds().contains(base.id())
                             && findPreviousBase(base) == null) {
                         unreadFiles.addProblem(log.store().formatLocation(base.id() + ".backup") + " is missing", true);

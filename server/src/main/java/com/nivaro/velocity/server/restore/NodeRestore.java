@@ -74,6 +74,8 @@ public final class NodeRestore {
 
     private RestorePoint point;
 
+    private boolean allowsUnreadErasures;
+
     /** No earlier restore can have used this id. */
     private @Nullable UUID createdClusterId;
 
@@ -98,6 +100,18 @@ public final class NodeRestore {
     /** Throws {@link ConfigException} if a lost decision can get another decision id when it is repeated. */
     public void requireStableDecisionIds() {
         requirements.requireStableDecisionIds();
+    }
+
+    /**
+     * Throws if a recorded erasure cannot be read, unless {@code allowsUnread}, which also lets the later steps go on without
+     * it. Names each other file that the search could not read.
+     */
+    public void checkErasures(boolean allowsUnread, Consumer<String> warningListener) throws IOException {
+        allowsUnreadErasures = allowsUnread;
+        requireErasures(null);
+        erasures.listWarnings(allowsUnread)
+                .forEach(
+                        warning -> warningListener.accept("warning: the search for erasures skips a file: " + warning));
     }
 
     /** Returns a random id whose last group names the backup, so that one cluster cannot be made of two backups. */
@@ -157,6 +171,7 @@ public final class NodeRestore {
 
     /** Refuses a directory with content, except for that of an unfinished restore. A planned fence follows all checks. */
     public void restoreNode(NodeConfig config, Consumer<String> progressListener) throws IOException {
+        requireErasures(config.security().getSecretFingerprint());
         requireMatchingConfig(config);
         for (int partition : config.getPartitions()) {
             source.requireFiles(catalog, partition);
@@ -204,12 +219,19 @@ public final class NodeRestore {
     /** Fills {@code storage} with every partition, for a reader that starts no node. */
     public Map<Integer, StoredPartition> restoreStores(CheckpointStorage storage, IntConsumer completionListener)
             throws IOException {
+        requireErasures(null);
         try (var staging = new StagingDirectory()) {
             return restorePartitions(
                     IntStream.range(0, getPartitionCount()).boxed().toList(),
                     storage,
                     staging.getPath().resolve(LOG_DOWNLOAD_NAME),
                     completionListener);
+        }
+    }
+
+    private void requireErasures(@Nullable Long secretFingerprint) throws IOException {
+        if (!allowsUnreadErasures) {
+            erasures.requireAll(secretFingerprint);
         }
     }
 

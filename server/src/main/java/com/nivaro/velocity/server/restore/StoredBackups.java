@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,7 @@ public final class StoredBackups {
     public record Verification(
             List<String> ids, long fileCount, long byteCount, List<String> problems, List<String> warnings) {}
 
-    /** {@code problems} explains why backups that were kept cannot be restored. */
+    /** {@code problems} explains why backups that were kept cannot be restored, or why deleted content is still stored. */
     public record Pruning(List<String> deletedIds, long freedBytes, List<String> problems) {}
 
     public StoredBackups(Path root) {
@@ -103,7 +104,9 @@ public final class StoredBackups {
                 }
             }
             List<String> deletedIds = ids.subList(0, firstKeptIndex);
-            return new Pruning(deletedIds, target.deleteBackups(deletedIds), problems);
+            long freedBytes = target.deleteBackups(deletedIds);
+            Optional.ofNullable(target.getStore().takeDeletionWarning()).ifPresent(problems::add);
+            return new Pruning(deletedIds, freedBytes, problems);
         }
     }
 

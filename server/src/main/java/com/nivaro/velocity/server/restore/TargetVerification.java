@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.restore;
 import com.nivaro.velocity.storage.archive.ArchiveHeader;
 import com.nivaro.velocity.storage.archive.ArchiveHeader.Base;
 import com.nivaro.velocity.storage.archive.ArchiveLog;
+import com.nivaro.velocity.storage.archive.ErasureWatermark;
 import com.nivaro.velocity.storage.archive.LogDownload;
 import com.nivaro.velocity.storage.backup.BackupTarget;
 import com.nivaro.velocity.storage.backup.BackupVerifier;
@@ -128,7 +129,12 @@ final class TargetVerification {
 
     /** A listing can omit an object that is created meanwhile, so only a read proves that one is missing. */
     private void verifyLog() throws IOException {
+        long erasureSequence = ErasureWatermark.readWatermark(target.getStore()).erasureSequence();
         NavigableSet<Long> sequences = log.listObjects().navigableKeySet();
+        // A copy may end anywhere, but a restore fails without an erasure that it knows of.
+        if (erasureSequence > (sequences.isEmpty() ? 0 : sequences.last())) {
+            cutProblems.add(log.formatLocation(erasureSequence) + " is missing");
+        }
         if (sequences.isEmpty()) {
             return;
         }
@@ -171,7 +177,9 @@ final class TargetVerification {
         problems.addAll(cutProblems);
         long firstNeededSequence = findFirstNeededSequence(retainedIds);
         problemBySequence.forEach((sequence, problem) -> {
-            if (sequence >= firstNeededSequence || retainedSequences.contains(sequence)) {
+            // A prune keeps a damaged object, because it may be a claim.
+            if (sequence >= firstNeededSequence
+                    || (firstNeededSequence == Long.MAX_VALUE && retainedSequences.contains(sequence))) {
                 problems.add(problem);
             }
         });

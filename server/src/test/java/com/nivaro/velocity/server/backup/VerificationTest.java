@@ -11,6 +11,7 @@ import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.restore.RestoreSelection.Fencing;
 import com.nivaro.velocity.server.restore.StoredBackups;
+import com.nivaro.velocity.storage.archive.ArchiveLog;
 import com.nivaro.velocity.storage.backup.BackupTarget;
 import com.nivaro.velocity.storage.backup.ObjectStoreException;
 import java.io.IOException;
@@ -63,8 +64,8 @@ final class VerificationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void replacesABaseThatLosesAFileWhileTheFollowerRuns(boolean losesCatalog) throws Exception {
+    @ValueSource(strings = {"catalog", "file", "object"})
+    void replacesABaseThatLosesAFileWhileTheFollowerRuns(String lostKind) throws Exception {
         try (var fixture = new ArchiveFixture(directory)) {
             fixture.archiveAllDecisions();
             fixture.client.append(STREAM, createCharge(1));
@@ -77,7 +78,13 @@ final class VerificationTest {
                         .getFirst()
                         .getFirst()
                         .getStoredName();
-                Path file = fixture.target.resolve(losesCatalog ? id + ".backup" : "files/partition-0/" + storedName);
+                var log = new ArchiveLog(target.getStore());
+                Path file = switch (lostKind) {
+                    case "catalog" -> fixture.target.resolve(id + ".backup");
+                    case "file" -> fixture.target.resolve("files/partition-0/" + storedName);
+                    default -> Path.of(log.formatLocation(log.listObjects().lastKey()));
+                };
+                follower.waitForCut();
                 Files.delete(file);
                 waitUntil(
                         "the follower reports the file",

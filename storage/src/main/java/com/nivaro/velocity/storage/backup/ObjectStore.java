@@ -64,6 +64,11 @@ public interface ObjectStore extends Closeable {
     /** Does nothing if the object is absent. */
     void deleteObject(String name) throws IOException;
 
+    /** Returns why the content of an object that has been deleted since the last call is still stored, or null. */
+    default @Nullable String takeDeletionWarning() {
+        return null;
+    }
+
     /** Frees the space of the {@link #writeObject} calls that a killed process has left. Needs the lock. */
     void deleteUnfinishedWrites() throws IOException;
 

@@ -35,7 +35,12 @@ public final class StagingDirectory implements Closeable {
     private final FileChannel lock;
 
     public StagingDirectory() throws IOException {
-        path = Files.createTempDirectory(PREFIX);
+        this(Path.of(System.getProperty("java.io.tmpdir")));
+    }
+
+    /** Creates it in {@code parent} instead. */
+    public StagingDirectory(Path parent) throws IOException {
+        path = Files.createTempDirectory(parent, PREFIX);
         OWN_DIRECTORIES.add(path);
         if (isExiting) {
             deleteDirectory(path);
