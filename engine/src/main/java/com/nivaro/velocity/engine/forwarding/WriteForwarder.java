@@ -51,6 +51,7 @@ public final class WriteForwarder {
     private final WriteHandler admission;
     private final long incarnation;
     private final ForwardedRequests requests = new ForwardedRequests();
+    private final RedirectedWrites redirectedWrites = new RedirectedWrites();
     private final AwaitedEntries awaitedEntries;
 
     /** Writes that wait for an owner. */
@@ -82,6 +83,9 @@ public final class WriteForwarder {
     public boolean tryForwardWrite(FrameType type, Request request, ByteReader body, long nowNanos) {
         if (requests.getSpan() + heldWrites.size() >= context.config().options().maxPendingRequests()
                 || requests.getBodyBytes() + heldBytes >= MAX_KEPT_BYTES) {
+            return false;
+        }
+        if (isSlow() && !isWaitingForOwner(nowNanos) && redirectedWrites.tryAddWrite(body)) {
             return false;
         }
         boolean isHeld = !heldWrites.isEmpty() || (batch.isEmpty() && !tryBeginBatch(nowNanos));
@@ -207,6 +211,12 @@ public final class WriteForwarder {
         heldBytes = 0;
     }
 
+    /** The owner then answers sooner, if the client can reach it. */
+    private boolean isSlow() {
+        return context.host().isSettling()
+                || context.host().getStallPercent() > OwnershipPenalty.MAX_OWNER_STALL_PERCENT;
+    }
+
     private boolean isWaitingForOwner(long nowNanos) {
         return nowNanos < failoverEndNanos && raft.getOwnerNodeId() == NodeAddress.NO_NODE;
     }
@@ -228,7 +238,7 @@ public final class WriteForwarder {
         for (ForwardedWrite write = heldWrites.poll(); write != null; write = heldWrites.poll()) {
             if (nowNanos > write.request().deadlineNanos()) {
                 write.request().refuse(ErrorCode.NO_QUORUM, "the timeout passed while the partition had no owner");
-            } else if (!raft.isOwner() && (!batch.isEmpty() || tryBeginBatch(nowNanos))) {
+            } else if (!raft.isOwner() && !isSlow() && (!batch.isEmpty() || tryBeginBatch(nowNanos))) {
                 addToBatch(new ForwardedWrite(write.type(), write.request(), write.body(), nowNanos));
             } else {
                 admission.handleWrite(write.type(), write.request(), new ByteReader(write.body()));
@@ -257,8 +267,6 @@ public final class WriteForwarder {
     private boolean tryBeginBatch(long nowNanos) {
         int ownerNodeId = raft.getOwnerNodeId();
         if (!(nowNanos < failoverEndNanos ? raft.isHealthyFollower() : raft.isCurrentFollower(nowNanos))
-                || context.host().isSettling()
-                || context.host().getStallPercent() > OwnershipPenalty.MAX_OWNER_STALL_PERCENT
                 || !context.messenger().isWritable(ownerNodeId)) {
             return false;
         }

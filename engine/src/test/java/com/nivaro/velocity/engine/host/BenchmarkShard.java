@@ -43,6 +43,7 @@ final class BenchmarkShard implements ShardHost, ClientSession, PartitionStorage
     final List<PartitionState> states = new ArrayList<>();
     long nowNanos;
     boolean isReserveExhausted;
+    int stallPercent;
     long logBytes;
     boolean areCheckpointsStalled;
     FeatureGate featureGate = FeatureRange.CURRENT_BUILD::supportsLevel;
@@ -128,6 +129,11 @@ final class BenchmarkShard implements ShardHost, ClientSession, PartitionStorage
     @Override
     public boolean isNodeCatchingUp() {
         return false;
+    }
+
+    @Override
+    public int getStallPercent() {
+        return stallPercent;
     }
 
     @Override

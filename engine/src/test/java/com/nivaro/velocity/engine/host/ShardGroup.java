@@ -22,8 +22,8 @@ final class ShardGroup {
 
     final List<BenchmarkShard> shards;
 
-    /** The shard of the preferred owner, which gets the requests. */
-    final BenchmarkShard receiver;
+    /** The shard that gets the requests, at first that of the preferred owner. */
+    BenchmarkShard receiver;
 
     long maxResponseBytes;
     boolean areLinksCut;
