@@ -49,10 +49,14 @@ final class FaultScript {
     private final SyntheticTraffic traffic;
     private final long deadlineNanos;
 
-    FaultScript(TemporaryCluster cluster, SyntheticTraffic traffic, long deadlineNanos) {
+    /** Counts as the deadline once it is true. */
+    private final BooleanSupplier isAborted;
+
+    FaultScript(TemporaryCluster cluster, SyntheticTraffic traffic, long deadlineNanos, BooleanSupplier isAborted) {
         this.cluster = cluster;
         this.traffic = traffic;
         this.deadlineNanos = deadlineNanos;
+        this.isAborted = isAborted;
     }
 
     /** Throws {@link TimeoutException} at the deadline. */
@@ -180,7 +184,7 @@ final class FaultScript {
     }
 
     private void requireRemainingTime() throws TimeoutException {
-        if (MonotonicClock.nanoTime() - deadlineNanos >= 0) {
+        if (MonotonicClock.nanoTime() - deadlineNanos >= 0 || isAborted.getAsBoolean()) {
             throw new TimeoutException();
         }
     }

@@ -95,7 +95,8 @@ final class TemporaryCluster implements AutoCloseable {
                 ? listenHost.getHostAddress()
                 : realConfig.layout().getNode(realConfig.nodeId()).host();
         for (int nodeId = 1; nodeId <= SPARE_NODE_ID; nodeId++) {
-            addresses.add(new NodeAddress(nodeId, "zone-" + nodeId % ClusterLayout.ZONE_COUNT, host, reservePort()));
+            addresses.add(new NodeAddress(
+                    nodeId, "zone-" + nodeId % ClusterLayout.ZONE_COUNT, host, reservePort(listenHost)));
         }
         for (NodeAddress founder : addresses.subList(0, ClusterLayout.ZONE_COUNT)) {
             NodeConfig config = getConfig(founder.id());
@@ -176,11 +177,11 @@ final class TemporaryCluster implements AutoCloseable {
         deleteMarkers();
     }
 
-    private int reservePort() throws IOException {
+    private int reservePort(InetAddress host) throws IOException {
         Socket socket = new Socket();
         portReservations.add(socket);
         socket.setReuseAddress(true);
-        socket.bind(new InetSocketAddress(listenHost, 0));
+        socket.bind(new InetSocketAddress(host, 0));
         return socket.getLocalPort();
     }
 
@@ -207,7 +208,8 @@ final class TemporaryCluster implements AutoCloseable {
         settings.put(
                 "listen_address",
                 formatAddress(listenHost.getHostAddress(), getAddress(nodeId).port()));
-        settings.put("http_address", formatAddress(listenHost.getHostAddress(), reservePort()));
+        InetAddress httpHost = InetAddress.getLoopbackAddress();
+        settings.put("http_address", formatAddress(httpHost.getHostAddress(), reservePort(httpHost)));
         settings.put("shutdown_delay", "0s");
         settings.put("wal_size_limit", "2MiB");
         settings.put("allow_plaintext", true);

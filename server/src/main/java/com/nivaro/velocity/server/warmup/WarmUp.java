@@ -78,9 +78,11 @@ public record WarmUp(Duration timeLimit, boolean waitsForCompilation) implements
             Files.write(
                     getAttemptsFile(PrivateFiles.createDirectories(directory)), new byte[(int) unfinishedCount + 1]);
             Result result;
+            var peers = new PeerWatcher(isClusterWaiting);
             try (DivertedLog _ = new DivertedLog(logFile);
-                    HeapPages _ = HeapPages.startCollapse()) {
-                result = runCluster(config, schemaText, tls, directory);
+                    HeapPages _ = HeapPages.startCollapse();
+                    peers) {
+                result = runCluster(config, schemaText, tls, directory, peers::isClusterWaiting);
             } finally {
                 Directories.deleteRecursively(directory);
             }
@@ -88,7 +90,7 @@ public record WarmUp(Duration timeLimit, boolean waitsForCompilation) implements
                     "the warm-up took {} ms for {} requests{}",
                     TimeUnit.NANOSECONDS.toMillis(MonotonicClock.nanoTime() - startNanos),
                     result.answerCount(),
-                    result.hasRunFaults() ? "" : ", and ended before its last fault");
+                    describeEnd(result, peers));
         } catch (IOException | RuntimeException failure) {
             LOGGER.warn("the warm-up has failed, so requests can be late at first; see {}", logFile, failure);
         } catch (InterruptedException _) {
@@ -96,13 +98,14 @@ public record WarmUp(Duration timeLimit, boolean waitsForCompilation) implements
         }
     }
 
-    private Result runCluster(NodeConfig config, String schemaText, @Nullable NodeTls tls, Path directory)
+    private Result runCluster(
+            NodeConfig config, String schemaText, @Nullable NodeTls tls, Path directory, BooleanSupplier isAborted)
             throws IOException, InterruptedException {
         long deadlineNanos = MonotonicClock.nanoTime() + timeLimit.toNanos();
         try (TemporaryCluster cluster = new TemporaryCluster(config, tls, directory)) {
             cluster.startCluster(schemaText);
             try (SyntheticTraffic traffic = new SyntheticTraffic(cluster.getSchema(), cluster.getClients())) {
-                FaultScript script = new FaultScript(cluster, traffic, deadlineNanos);
+                FaultScript script = new FaultScript(cluster, traffic, deadlineNanos, isAborted);
                 boolean hasRunFaults = false;
                 try {
                     script.runFaults();
@@ -111,11 +114,18 @@ public record WarmUp(Duration timeLimit, boolean waitsForCompilation) implements
                         script.waitForCompilation();
                     }
                 } catch (TimeoutException _) {
-                    LOGGER.info("the warm-up has reached its time limit");
+                    LOGGER.info("the warm-up has reached its time limit, or a peer is down");
                 }
                 return new Result(hasRunFaults, traffic.getAnswerCount());
             }
         }
+    }
+
+    private static String describeEnd(Result result, PeerWatcher peers) {
+        if (peers.isClusterWaiting()) {
+            return ", and ended because a partition may be unavailable until the node runs";
+        }
+        return result.hasRunFaults() ? "" : ", and ended before its last fault";
     }
 
     private static @Nullable String findObstacle(

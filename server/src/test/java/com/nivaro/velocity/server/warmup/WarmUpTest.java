@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +34,19 @@ class WarmUpTest {
         assertThat(Files.readString(config.dataDirectory().resolve("warm-up.log")))
                 .contains("has recovered from a backfill", "has recovered from a rebuild", "received a checkpoint")
                 .doesNotContain("a synthetic request is invalid", "ERROR");
+    }
+
+    @Test
+    void endsOnceTheClusterWaitsForTheNode() throws IOException {
+        NodeConfig config = createConfig();
+        var questionCount = new AtomicInteger();
+
+        new WarmUp(Duration.ofMinutes(15), /* waitsForCompilation= */ false)
+                .runBeforeRecovery(config, config.schemaText(), null, () -> questionCount.incrementAndGet() > 1);
+
+        assertThat(Files.readString(config.dataDirectory().resolve("warm-up.log")))
+                .contains("or a peer is down")
+                .doesNotContain("has recovered from a rebuild");
     }
 
     @Test
