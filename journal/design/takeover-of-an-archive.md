@@ -25,4 +25,4 @@ Each nonce holds a recent number, so one listing from there finds the end. Witho
 ## When a restore fences
 
 The `cluster_id` contains the fence's number, so the first run of a restore, which is refused to print that id, used to fence. So did a mistyped path or the configuration of a live node.
-A stopped archive's next number is known, so that restore now plans its fence, and writes it only after a node has passed every check. With `--fence-running` the number is unknown, so the fence follows all checks but that of the id.
+A stopped archive's next number is known, so that restore now plans its fence, and writes it only after a node has passed every check. With `--fence-running` the number is unknown, so the fence follows all checks but two: that of the id, and that the data directory is empty, since the cluster that the operator asks to stop may still use it.

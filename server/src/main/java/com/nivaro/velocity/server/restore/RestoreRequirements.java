@@ -19,7 +19,15 @@ public final class RestoreRequirements {
     private final BackupSettings settings;
     private final Schema schema;
 
+    /** Whether that cluster may still use the data directory, which is then emptied after the fence. */
+    private final boolean replacesRunningCluster;
+
     RestoreRequirements(BackupCatalog catalog) {
+        this(catalog, false);
+    }
+
+    RestoreRequirements(BackupCatalog catalog, boolean replacesRunningCluster) {
+        this.replacesRunningCluster = replacesRunningCluster;
         this.catalog = catalog;
         BackupSettings stored = BackupSettings.decode(catalog.settings());
         settings = isOfFirstRelease()
@@ -51,7 +59,10 @@ public final class RestoreRequirements {
     /** Checks everything but {@code cluster_id}, which depends on the fence. */
     public void requireNode(NodeConfig config) throws IOException {
         requireMatchingSettings(config);
-        requireEmptyDirectory(config.dataDirectory());
+        requireWritable(config.dataDirectory());
+        if (!replacesRunningCluster) {
+            requireEmptyDirectory(config.dataDirectory());
+        }
     }
 
     void requireMatchingSettings(NodeConfig config) {
@@ -64,7 +75,6 @@ public final class RestoreRequirements {
 
     /** The directory may also be absent, or hold an unfinished restore. */
     static void requireEmptyDirectory(Path directory) throws IOException {
-        requireWritable(directory);
         if (Files.exists(directory)
                 && !Directories.checkExistence(directory.resolve(NodeRestore.MARKER_NAME))
                 && Directories.listChildren(directory).stream().anyMatch(child -> !child.endsWith("lost+found"))) {

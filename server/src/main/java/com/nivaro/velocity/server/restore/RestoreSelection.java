@@ -53,7 +53,8 @@ public record RestoreSelection(
         ArchiveHeader newest = log.findNewest();
         // An error in the selection or the configuration must not leave a fence.
         RestorePoint point = newest == null ? selectBackup(target) : selectInArchive(target, newest);
-        precondition.checkConfiguration(new RestoreRequirements(point.catalog()));
+        precondition.checkConfiguration(
+                new RestoreRequirements(point.catalog(), newest != null && fencing == Fencing.ALWAYS));
         if (newest == null || fencing == Fencing.NONE) {
             return point;
         }

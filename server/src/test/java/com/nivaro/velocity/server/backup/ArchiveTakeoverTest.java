@@ -56,7 +56,12 @@ final class ArchiveTakeoverTest {
                         }
                     });
 
-            new StoredBackups(slowStore).openSelection(new RestoreSelection(null, null, Fencing.ALWAYS));
+            new StoredBackups(slowStore)
+                    .openSelection(new RestoreSelection(
+                            null,
+                            null,
+                            Fencing.ALWAYS,
+                            requirements -> requirements.requireNode(fixture.cluster.loadConfig(1))));
             assertThat(follower.waitForFailure()).hasMessageContaining("a restore has fenced the archive");
         }
     }
@@ -66,10 +71,14 @@ final class ArchiveTakeoverTest {
         try (var fixture = new ArchiveFixture(directory)) {
             writeCut(fixture);
             NodeConfig liveConfig = fixture.cluster.loadConfig(1);
-            assertThatThrownBy(() -> new StoredBackups(fixture.target)
-                            .openSelection(new RestoreSelection(
-                                    null, null, Fencing.ALWAYS, requirements -> requirements.requireNode(liveConfig))))
+            assertThatThrownBy(() -> checkConfiguration(fixture, Fencing.IF_STOPPED, liveConfig))
                     .hasMessageContaining("is not empty");
+            Path otherFile = Files.writeString(
+                    directory.resolve("source/other.yaml"),
+                    Files.readString(fixture.cluster.getConfigFile(1))
+                            .replace("partition_count: 6", "partition_count: 3"));
+            assertThatThrownBy(() -> checkConfiguration(fixture, Fencing.ALWAYS, NodeConfig.load(otherFile)))
+                    .hasMessageContaining("partition_count");
             NodeRestore restore = fixture.openArchive(null, Fencing.IF_STOPPED);
             assertThatThrownBy(() -> restoreNode(restore, UUID.randomUUID())).hasMessageContaining("was not made for");
 
@@ -88,6 +97,13 @@ final class ArchiveTakeoverTest {
             restoreNode(second, clusterId);
             assertThat(readNewest(fixture)).isEqualTo(fence);
         }
+    }
+
+    private static void checkConfiguration(ArchiveFixture fixture, Fencing fencing, NodeConfig config)
+            throws IOException {
+        new StoredBackups(fixture.target)
+                .openSelection(
+                        new RestoreSelection(null, null, fencing, requirements -> requirements.requireNode(config)));
     }
 
     private void restoreNode(NodeRestore restore, UUID clusterId) throws IOException {
