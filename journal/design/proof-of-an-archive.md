@@ -26,6 +26,7 @@ The token takes the 64 bits of `writerId`, which only served to recognize a repe
 | Store | Choice | Reason |
 |---|---|---|
 | Directory | Inode, creation time, change time, and a hash of the content | ext4 reuses inodes at once. A copy by hard links shows only in the change time, which can have a resolution of a second |
+| Directory | Also the inode of `follower/` | A copy by hard links has the same marker, and a follower would have taken it for its own |
 | Directory | No path and no device | They differ between the clients of one NFS volume. A renamed archive is still the follower's own |
 | Bucket | Location, `Last-Modified`, version id, replication status, entity tag | Replication keeps the time and the version. The endpoint is left out, because one server has many names |
 | Both | The token also covers a marker that is written once | `Last-Modified` has whole seconds, so a copy of a fresh nonce on another server could equal it |

@@ -358,12 +358,14 @@ public final class VelocityClient implements AutoCloseable {
         return calls.startCall("read_log", timeout, call -> BackupCalls.readLog(call, partition, nodeId, request));
     }
 
-    /** Returns whether {@code partition} has kept {@code offset}, and stops its decisions if that is lost, for {@code velocity backup --follow}. */
-    public CompletableFuture<PositionStatus> checkArchivedOffsetAsync(int partition, long offset, Duration timeout) {
+    /** Returns whether {@code partition} has kept {@code offset}, and with {@code reportsLoss} stops its decisions if that is lost, for {@code velocity backup --follow}. */
+    public CompletableFuture<PositionStatus> checkArchivedOffsetAsync(
+            int partition, long offset, boolean reportsLoss, Duration timeout) {
         return calls.startCall(
                 "check_archived_offset",
                 timeout,
-                call -> PositionCheck.checkOffset(submitter::submit, partition, offset, true, call.deadlineNanos())
+                call -> PositionCheck.checkOffset(
+                                submitter::submit, partition, offset, reportsLoss, call.deadlineNanos())
                         .thenApply(PositionCheck::status));
     }
 

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -35,8 +36,8 @@ final class ClusterReader {
         }
 
         @Override
-        public PositionStatus checkOffset(long offset, Duration timeout) {
-            return joinAll(List.of(client.checkArchivedOffsetAsync(partition, offset, timeout)))
+        public PositionStatus checkOffset(long offset, boolean reportsLoss, Duration timeout) {
+            return joinAll(List.of(client.checkArchivedOffsetAsync(partition, offset, reportsLoss, timeout)))
                     .getFirst();
         }
     }
@@ -47,12 +48,10 @@ final class ClusterReader {
     ClusterReader(VelocityClient client, long maxBufferedBytes) {
         this.client = client;
         int partitionCount = client.getLayout().getPartitionCount();
+        var freeBytes = new AtomicLong(maxBufferedBytes);
         readers = IntStream.range(0, partitionCount)
                 .mapToObj(partition -> new PartitionReader(
-                        new ClientReplicas(client, partition),
-                        MonotonicClock::nanoTime,
-                        partition,
-                        maxBufferedBytes / partitionCount))
+                        new ClientReplicas(client, partition), MonotonicClock::nanoTime, partition, freeBytes))
                 .toList();
     }
 

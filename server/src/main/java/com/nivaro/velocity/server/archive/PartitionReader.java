@@ -12,6 +12,7 @@ import com.nivaro.velocity.storage.archive.LogSection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,14 +44,17 @@ final class PartitionReader {
     interface Replicas {
         LogPage readLog(int zoneIndex, LogRequest request, Duration timeout);
 
-        /** A lost offset also stops the partition's decisions. */
-        PositionStatus checkOffset(long offset, Duration timeout);
+        /** With {@code reportsLoss}, a lost offset also stops the partition's decisions. */
+        PositionStatus checkOffset(long offset, boolean reportsLoss, Duration timeout);
     }
 
     private final Replicas replicas;
     private final LongSupplier nanoClock;
     private final int partition;
-    private final long maxBufferedBytes;
+
+    /** What all partitions may still buffer. It is shared, because one partition can have most of the writes. */
+    private final AtomicLong freeBytes;
+
     private List<LogSection> sections = new ArrayList<>();
     private long bufferedBytes;
     private LogPosition end = LogPosition.START;
@@ -73,11 +77,11 @@ final class PartitionReader {
     /** Is thrown until the next restart, because the failure of another partition can hide it. */
     private @Nullable GapException lossOfOffset;
 
-    PartitionReader(Replicas replicas, LongSupplier nanoClock, int partition, long maxBufferedBytes) {
+    PartitionReader(Replicas replicas, LongSupplier nanoClock, int partition, AtomicLong freeBytes) {
         this.replicas = replicas;
         this.nanoClock = nanoClock;
         this.partition = partition;
-        this.maxBufferedBytes = maxBufferedBytes;
+        this.freeBytes = freeBytes;
         zoneIndex = partition % ClusterLayout.ZONE_COUNT;
     }
 
@@ -86,7 +90,7 @@ final class PartitionReader {
     }
 
     boolean isFull() {
-        return bufferedBytes >= maxBufferedBytes;
+        return freeBytes.get() <= 0;
     }
 
     /** Discards the buffered entries, and continues after {@code position}. */
@@ -109,6 +113,7 @@ final class PartitionReader {
     List<LogSection> takeSections() {
         List<LogSection> taken = sections;
         sections = new ArrayList<>();
+        freeBytes.addAndGet(bufferedBytes);
         bufferedBytes = 0;
         return taken;
     }
@@ -129,7 +134,9 @@ final class PartitionReader {
             throw lossOfOffset;
         }
         LogPage.Replica replica = readFromAnyReplica(false).replica();
-        if (lostOffset > 0 && replicas.checkOffset(lostOffset, computeTimeout()) != PositionStatus.LOST) {
+        if (lostOffset > 0
+                && replicas.checkOffset(lostOffset, /* reportsLoss= */ false, computeTimeout())
+                        != PositionStatus.LOST) {
             lostOffset = 0;
         }
         return lostOffset == 0
@@ -202,6 +209,7 @@ final class PartitionReader {
             if (page.lastIndex() > end.index()) {
                 sections.add(new LogSection(partition, end.index(), page.lastIndex(), page.entries()));
                 bufferedBytes += page.entries().length;
+                freeBytes.addAndGet(-page.entries().length);
                 end = new LogPosition(page.lastIndex(), page.lastEpoch());
             }
             first = first == null ? page : first;
@@ -216,7 +224,7 @@ final class PartitionReader {
                 !needsOffsetCheck && offset >= previousOffset && offset - previousOffset < MAX_UNCHECKED_OFFSET_STEP;
         PositionStatus status = previousOffset == 0 || isContinuous
                 ? PositionStatus.KEPT
-                : replicas.checkOffset(previousOffset, computeTimeout());
+                : replicas.checkOffset(previousOffset, /* reportsLoss= */ true, computeTimeout());
         needsOffsetCheck = false;
         seenOffset = status == PositionStatus.KEPT ? Math.max(previousOffset, offset) : offset;
         if (status == PositionStatus.LOST) {

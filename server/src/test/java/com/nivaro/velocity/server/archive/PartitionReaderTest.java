@@ -14,15 +14,20 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas whose log always continues the requested entry, in the same epoch. */
 final class PartitionReaderTest implements PartitionReader.Replicas {
-    private final PartitionReader reader = new PartitionReader(this, () -> this.nowNanos, 0, Long.MAX_VALUE);
-    private final List<Long> checkedOffsets = new ArrayList<>();
+    private static final int PAGE_BYTES = 10;
+
+    private final AtomicLong freeBytes = new AtomicLong(100 * PAGE_BYTES);
+    private final PartitionReader reader = new PartitionReader(this, () -> this.nowNanos, 0, freeBytes);
+    private final List<Long> reportedOffsets = new ArrayList<>();
     private long nowNanos;
+    private long minAppliedIndex;
     private Set<Integer> missingZoneIndexes = Set.of();
     private Duration latency = Duration.ZERO;
     private long appliedOffset = 1L << 31;
@@ -52,12 +57,24 @@ final class PartitionReaderTest implements PartitionReader.Replicas {
         assertThatThrownBy(reader::readBarrier).isInstanceOf(GapException.class);
     }
 
+    @Test
+    void letsOnePartitionUseTheBufferOfAll() {
+        var other = new PartitionReader(this, () -> nowNanos, 1, freeBytes);
+        other.readBarrier();
+        minAppliedIndex = 1000;
+        reader.readBarrier();
+        assertThat(other.isFull()).isTrue();
+
+        assertThat(reader.takeSections()).hasSize(99);
+        assertThat(other.isFull()).isFalse();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {-1, 1 << 20})
     void joinsNoOtherHistoryAndConfirmsNoDecisionUntilTheLossIsAccepted(long offsetStep) {
         long lostOffset = reader.readBarrier().appliedOffset();
         reader.readBarrier();
-        assertThat(checkedOffsets).isEmpty();
+        assertThat(reportedOffsets).isEmpty();
         LogPosition end = reader.getEnd();
 
         appliedOffset += offsetStep;
@@ -73,7 +90,7 @@ final class PartitionReaderTest implements PartitionReader.Replicas {
         status = PositionStatus.GIVEN_UP;
         assertThat(reader.readBarrier().appliedOffset()).isEqualTo(appliedOffset);
         assertThat(reader.getWitnessedOffset()).isEqualTo(appliedOffset);
-        assertThat(checkedOffsets).containsOnly(lostOffset);
+        assertThat(reportedOffsets).containsExactly(lostOffset);
     }
 
     @Override
@@ -86,15 +103,17 @@ final class PartitionReaderTest implements PartitionReader.Replicas {
         long index = request.afterIndex() + 1;
         return new LogPage(
                 isMissing ? LogPage.Status.MISSING : LogPage.Status.READ,
-                new LogPage.Replica(index, appliedOffset, 0, 1, 7, 0, true),
+                new LogPage.Replica(Math.max(index, minAppliedIndex), appliedOffset, 0, 1, 7, 0, true),
                 index,
                 request.afterEpoch(),
-                new byte[0]);
+                new byte[PAGE_BYTES]);
     }
 
     @Override
-    public PositionStatus checkOffset(long offset, Duration timeout) {
-        checkedOffsets.add(offset);
+    public PositionStatus checkOffset(long offset, boolean reportsLoss, Duration timeout) {
+        if (reportsLoss) {
+            reportedOffsets.add(offset);
+        }
         return status;
     }
 }

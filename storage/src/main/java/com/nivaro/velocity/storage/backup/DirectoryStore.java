@@ -89,8 +89,10 @@ public record DirectoryStore(Path root) implements ObjectStore {
         try {
             byte[] contentHash = Hashes.computeSha256(readObject(name));
             Map<String, Object> attributes = Files.readAttributes(root.resolve(name), "unix:ino,creationTime,ctime");
+            // A copy by hard links has the same files in other directories.
+            Object directoryInode = Files.getAttribute(root.resolve(name).resolveSibling("."), "unix:ino");
             return new Identity(
-                    attributes.get("ino") + " " + attributes.get("creationTime"),
+                    directoryInode + " " + attributes.get("ino") + " " + attributes.get("creationTime"),
                     attributes.get("ctime") + " " + HexFormat.of().formatHex(contentHash));
         } catch (NoSuchFileException _) {
             return null;

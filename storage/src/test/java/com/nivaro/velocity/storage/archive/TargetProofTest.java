@@ -58,6 +58,18 @@ final class TargetProofTest {
     }
 
     @Test
+    void recognizesACopyByHardLinks() throws IOException {
+        Path copy = Files.createDirectories(directory.resolve("copy/follower"));
+        for (Path file : Directories.listChildren(original.resolve("follower"))) {
+            Files.createLink(copy.resolve(file.getFileName()), file);
+        }
+        var copiedProof = new TargetProof(new DirectoryStore(directory.resolve("copy")));
+        assertThat(copiedProof.isCopy()).isTrue();
+        assertThat(copiedProof.findSlot(token)).isEqualTo(TargetProof.NO_SLOT);
+        assertThat(proof.isCopy()).isFalse();
+    }
+
+    @Test
     void provesNothingWithANonceThatIsCopiedBack() throws IOException {
         Path copy = copyFiles(original, directory.resolve("copy"));
         proof.replaceNonce(1, 2, "");
