@@ -158,7 +158,8 @@ public abstract class AggregateTable implements AutoCloseable {
         window = shorterWindow;
         clock.setWindow(shorterWindow);
         if (hasTrees) {
-            trees.shortenWindow(shorterWindow);
+            // The entries of a DistinctTable must leave its index too.
+            trees.shortenWindow(shorterWindow, /* trimsKeys= */ !(this instanceof DistinctTable));
         }
     }
 

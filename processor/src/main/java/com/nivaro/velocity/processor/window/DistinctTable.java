@@ -51,7 +51,7 @@ public final class DistinctTable extends AggregateTable {
     public void shortenWindow(TimeWindow shorterWindow) {
         super.shortenWindow(shorterWindow);
         if (hasTrees()) {
-            indexes.shortenWindow(shorterWindow);
+            indexes.shortenWindow(shorterWindow, /* trimsKeys= */ false);
         }
     }
 

@@ -30,6 +30,7 @@ final class TreeTable {
     private final TableSweeper sweeper;
     private final long[] inlineEntry = new long[3];
     private long openContent;
+    private boolean trimsKeys;
 
     TreeTable(
             SortedEntries.Layout layout,
@@ -137,7 +138,9 @@ final class TreeTable {
         return entries.getOnlyEntry();
     }
 
-    void shortenWindow(TimeWindow window) {
+    /** With {@code trimsKeys}, sweeps also remove the expired entries of live keys, which otherwise wait for events. */
+    void shortenWindow(TimeWindow window, boolean trimsKeys) {
+        this.trimsKeys = trimsKeys;
         sweeper.shortenWindow(window.getTypicalLengthMillis());
     }
 
@@ -155,6 +158,9 @@ final class TreeTable {
             keys.removeKey(id);
             return true;
         }
+        if (trimsKeys && tryTrimKey(id, cutoff)) {
+            return true;
+        }
         if (keys.getRecords().isExcess(id)) {
             long target = keys.getContent(keys.relocateKey(id));
             RawMemory.copyBytes(keys.getContent(id), target, VALUE_OFFSET + Long.BYTES);
@@ -162,6 +168,16 @@ final class TreeTable {
             return true;
         }
         return false;
+    }
+
+    /** The key has an entry after {@code cutoff}. Returns whether it had another. */
+    private boolean tryTrimKey(int id, long cutoff) {
+        if (isInline(keys.getContent(id)) || !tryOpenRecord(id, cutoff) || entries.findFloor(cutoff) == NONE) {
+            return false;
+        }
+        entries.removeRange(Long.MIN_VALUE, cutoff);
+        closeChanged(getNewestTime(openContent));
+        return true;
     }
 
     private void freeEntries(long content) {
