@@ -12,6 +12,7 @@ Replay makes two promises: features as of just before each event, and the featur
 | **Two passes** | One in the order of time writes only the history. One in the file's order writes only the rest. Both apply all rows |
 
 The pass by time runs first, because `--decision` must decide history at its own time, and the other pass needs those outcomes. It ends at the last displaced event. A scan of seven columns decides whether it runs at all.
+In the pass by time, every other event is at its own time too. At first it was at its log time, and an independent test showed that an event 62 s late then lacked earlier ones that were 55 s late.
 Starting with the file's order and restarting at the first late event would save that scan, but one late event at the end would then triple the time.
 
 Rows that follow a later log time, as after a repair of the clocks, take the same pass. That also replaces the former rule for them, which raised their time to the highest so far and emptied their windows.
@@ -39,6 +40,10 @@ Such a row keeps its recorded outcome and state. The replay stops if it cannot g
 
 The first version decided such a row with the default, and only if the row showed another value for the first time. An independent test found a balance that expired events had spent after a top-up, a flag that the row had reset to its default, and a mutable value that was computed from the default.
 The price of the present rule is that a complete export of a stream with a retention looks the same, so a changed rule does not decide each key's first such row again. The command prints their number.
+
+A decision that reads a window from before the file's first event is decided again, but leaves its recorded state, which would otherwise stay wrong for good.
+
+An export of release 0.4.0, or a filtered one, does not say that it lacks rows. Replay stops if an outcome changes beside a shown value that no row has set. A new default looks the same, so a number or a string stops it only if another key shows the schema's default.
 
 ## Reordered files
 

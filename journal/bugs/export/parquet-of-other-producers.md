@@ -11,11 +11,13 @@
 | Question | Choice |
 |---|---|
 | Hardwood 1.0.1 selects a column by its leaf name at any depth, also when it is given an index, and splits names at dots | It gets the file with a rewritten footer, in which all names are unique |
-| Unknown columns are an error in CSV, and were ignored in Parquet | They are refused only if a field has no column, or if they name a mutable field. Otherwise nothing can be lost |
+| Unknown columns are an error in CSV, and were ignored in Parquet | They are refused only if a field has no column, or if they name a mutable field. A member of a struct is refused only if it has such a field's name |
 | `INT96` has no zone. Spark writes instants, and others local times | It is UTC. Beside another `--time-zone` it is refused, unless the file's metadata names Spark |
 | Hardwood is reported to misread some pages of the deprecated LZ4 | That codec is refused, like Brotli and LZO |
 
 JSON Lines had the same gap: with `--ignore-unknown-columns`, `Country` was dropped. That now stops the command. Reading it instead would make a repeated import conflict with its stored rows.
+
+An independent test of the fix found that an export which DuckDB has saved as CSV lost its empty strings. `""` is now one, unless the file quotes every cell.
 
 **Test.** `ReplayInputTest`, with files from PyArrow 25 and DuckDB 1.5.
 

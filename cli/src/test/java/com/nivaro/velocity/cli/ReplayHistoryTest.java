@@ -196,7 +196,7 @@ class ReplayHistoryTest {
         ReplayRun run = ReplayRun.replayText(directory, schema, export, "");
 
         assertThat(run.readColumns("_outcome")).containsExactly("approved", "declined");
-        assertThat(run.rejections()).contains("1 rows have kept their outcomes");
+        assertThat(run.rejections()).contains("1 rows have kept their recorded key state");
     }
 
     @Test
@@ -226,6 +226,44 @@ class ReplayHistoryTest {
         }
         assertThat(replay(first + late + refund + second, "").readColumns("id", "card__refunded"))
                 .contains("e1 0", "e2 7");
+    }
+
+    @Test
+    void givesHistoryTheEarlierEventsThatWereLessLate() throws IOException {
+        String export =
+                formatEvent("e1", NOW, NOW + 55_000, 1, "") + formatEvent("e2", NOW + 1000, NOW + 63_000, 1, "");
+
+        assertThat(replay(export, "").readColumns("id", "card__count_1h")).containsExactlyInAnyOrder("e1 0", "e2 1");
+    }
+
+    @Test
+    void takesTheStateOfADecisionWhoseWindowReachesBeforeTheFile() throws IOException {
+        String schema = SCHEMA.replace(
+                "set_limit: {", "set_limit: {require: [{condition: \"aggregates.count_1h > 2\", reason: new_card}], ");
+        String decision =
+                "{\"_kind\":\"decision\",\"card\":\"c\",\"_log_time\":%s,\"_decision\":\"set_limit\",\"_idempotency_key\":\"s%1$s\","
+                        + "\"_outcome\":\"approved\",\"_params__set_limit__limit\":%s%s}\n";
+        String export = formatEvent("e1", NOW, NOW, 1, "")
+                + decision.formatted(NOW + MINUTE, 5000, formatState("limit", 5000))
+                + formatEvent("e2", NOW + DAY, NOW + DAY, 2000, APPROVED + formatState("limit", 5000))
+                // The file has this one's whole window, so the schema's rule declines it.
+                + decision.formatted(NOW + DAY, 9, formatState("limit", 9))
+                + formatEvent("e3", NOW + DAY, NOW + DAY, 2000, APPROVED + formatState("limit", 9));
+
+        assertThat(ReplayRun.replayText(directory, schema, export, "").readColumns("_outcome"))
+                .containsExactly("", "approved", "approved");
+    }
+
+    @Test
+    void stopsAtStateThatNoRowExplainsUnlessTheDefaultHasChanged() throws IOException {
+        String usual = formatEvent("e1", NOW, NOW, 900, APPROVED + ",\"_state__limit\":1000")
+                .replace("\"c\"", "\"other\"");
+        String raised = formatEvent("e2", NOW, NOW, 2000, APPROVED + ",\"_state__limit\":5000");
+
+        assertThat(replay(usual + raised, "").getRefusal()).contains("line 2", "the state limit that no earlier row");
+        assertThat(ReplayRun.replayText(directory, SCHEMA.replace("1000", "500"), usual, "")
+                        .readColumns("_outcome"))
+                .containsExactly("declined");
     }
 
     @Test

@@ -128,6 +128,28 @@ class ReplayInputTest {
     }
 
     @Test
+    void refusesToIgnoreAStructMemberThatIsNamedLikeAFieldWithoutAColumn() throws IOException {
+        String schema = SCHEMA.replace("country", "code");
+
+        assertThat(ReplayRun.replayFile(directory, schema, SAMPLES.resolve("alternatives.parquet"), "")
+                        .getRefusal())
+                .contains("geo.code");
+    }
+
+    @Test
+    void tellsAnEmptyStringFromNullUnlessEveryCellIsQuoted() throws IOException {
+        String export = """
+                _kind,id,time,card,amount,country
+                event,e1,1799208000000,c,1,""
+                event,e2,1799208000000,c,1,
+                """;
+
+        assertThat(replayText(export, "").readColumns("card__countries")).containsExactly("0", "1");
+        String quoted = export.replace("\"", "").replace(",", "\",\"").replaceAll("(?m)^.+$", "\"$0\"");
+        assertThat(replayText(quoted, "").readColumns("card__countries")).containsExactly("0", "0");
+    }
+
+    @Test
     void refusesAnExportThatItWouldMisread() throws IOException {
         assertThat(replayText(EXPORT.replace("_decision", "rule"), "").getRefusal())
                 .contains("line 2", "_decision does not name its guard");

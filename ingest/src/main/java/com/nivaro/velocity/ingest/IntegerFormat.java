@@ -58,8 +58,8 @@ public record IntegerFormat(Map<String, Integer> decimalsByName, char decimalSep
 
     public static String describeDecimalsOption(String name) {
         return ("%s has a decimal or thousands separator, but its type is int; write only digits, in minor units (2500 for 25.00),"
-                        + " or ingest with --decimals %s=2, and with --decimal-separator , for 25,00")
-                .formatted(name, name);
+                        + " or ingest with --decimals %s=2, and with --decimal-separator , for 25,00; if 25.0 means 25, give --decimals %s=0")
+                .formatted(name, name, name);
     }
 
     long parseInteger(String name, String text) {

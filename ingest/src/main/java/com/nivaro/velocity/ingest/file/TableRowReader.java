@@ -130,13 +130,17 @@ final class TableRowReader implements RowReader, Closeable {
     private boolean mayBeMeantAsField(TypedTable table, int column, ImportOptions options) {
         List<String> normalizedNames =
                 names.stream().map(CsvHeader::normalizeName).toList();
-        boolean lacksColumn = format.getColumnNames().stream()
-                .filter(name -> !options.sourceNames().containsKey(name))
-                .filter(name -> !name.equals("id"))
-                .anyMatch(name -> !normalizedNames.contains(CsvHeader.normalizeName(name)));
-        return format.listMutableNames().stream()
-                        .map(CsvHeader::normalizeName)
-                        .anyMatch(normalizedNames.get(column)::equals)
-                || (lacksColumn && !table.isNested(column) && !names.get(column).startsWith("_"));
+        List<String> lackingNames = format.getColumnNames().stream()
+                .filter(field -> !options.sourceNames().containsKey(field) && !field.equals("id"))
+                .map(CsvHeader::normalizeName)
+                .filter(field -> !normalizedNames.contains(field))
+                .toList();
+        String name = normalizedNames.get(column);
+        if (format.listMutableNames().stream().map(CsvHeader::normalizeName).anyMatch(name::equals)) {
+            return true;
+        }
+        return table.isNested(column)
+                ? lackingNames.contains(name.substring(name.lastIndexOf('.') + 1))
+                : !lackingNames.isEmpty() && !name.startsWith("_");
     }
 }

@@ -5,6 +5,7 @@ import com.nivaro.velocity.offline.table.Row;
 import com.nivaro.velocity.processor.definition.DecisionTarget;
 import com.nivaro.velocity.processor.definition.FieldDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
+import com.nivaro.velocity.processor.expression.Member;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import java.util.Arrays;
@@ -68,7 +69,9 @@ final class StateColumns {
 
     private static boolean dependsOnEvents(StreamDefinition stream, FieldDefinition field) {
         return stream.decisions().stream()
-                .anyMatch(decision -> decision.target() != DecisionTarget.KEY
+                .anyMatch(decision -> (decision.target() != DecisionTarget.KEY
+                                || !decision.listMembers(Member.Variable.AGGREGATES)
+                                        .isEmpty())
                         && decision.stateUpdates().containsKey(field.id()));
     }
 }

@@ -8,6 +8,8 @@ import com.nivaro.velocity.ingest.file.TypedTable;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.CsvRecordHandler;
+import de.siegmar.fastcsv.reader.FieldModifier;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -155,10 +157,11 @@ public abstract sealed class ExportCells {
                                 .formatted(index + 1));
                     }
                 }
+                var quotes = new QuoteMarker();
                 Iterator<CsvRecord> records = CsvReader.builder()
                         .fieldSeparator(layout.separator())
                         .allowUnclosedQuote(false)
-                        .ofCsvRecord(text)
+                        .build(CsvRecordHandler.of(handler -> handler.fieldModifier(quotes)), text)
                         .iterator();
                 List<String> header = stripCells(records.next());
                 int[] columns = findColumns(header, names, requiredNames);
@@ -170,13 +173,17 @@ public abstract sealed class ExportCells {
                     // Concatenated files repeat their header.
                     boolean isHeader = record.getField(header.size() - 1).equals(header.getLast())
                             && stripCells(record).equals(header);
+                    // A tool that quotes every cell writes null as "" too.
+                    boolean hasEmptyStrings =
+                            !quotes.hasQuotedName || record.getFields().contains("");
                     if (length > 0 && !isHeader) {
                         consumer.accept(new LazyCells(
                                 lineNumber,
                                 length,
                                 () -> index -> columns[index] == NO_COLUMN
                                         ? null
-                                        : convertCell(names.get(index), record.getField(columns[index]))));
+                                        : convertCell(
+                                                names.get(index), record.getField(columns[index]), hasEmptyStrings)));
                     }
                 }
             } catch (CsvParseException _) {
@@ -189,10 +196,27 @@ public abstract sealed class ExportCells {
             return record.getFields().stream().map(TextFormat::stripSpaces).toList();
         }
 
-        private static @Nullable String convertCell(String name, String cell) {
+        private static @Nullable String convertCell(String name, String cell, boolean hasEmptyStrings) {
+            if (cell.equals(QuoteMarker.QUOTED_EMPTY)) {
+                return hasEmptyStrings ? "" : null;
+            }
             return cell.isEmpty()
                     ? null
                     : requireValidText(name, Objects.requireNonNullElse(TextFormat.findFormulaText(cell), cell));
+        }
+    }
+
+    /** Keeps a quoted empty cell apart from an unquoted one. */
+    private static final class QuoteMarker implements FieldModifier {
+        /** A noncharacter, which no text contains. */
+        static final String QUOTED_EMPTY = Character.toString(0xffff);
+
+        boolean hasQuotedName;
+
+        @Override
+        public String modify(long lineNumber, int index, boolean isQuoted, String cell) {
+            hasQuotedName |= lineNumber == 1 && isQuoted && !cell.isEmpty();
+            return isQuoted && cell.isEmpty() ? QUOTED_EMPTY : cell;
         }
     }
 

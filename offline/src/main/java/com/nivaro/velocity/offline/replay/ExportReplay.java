@@ -69,13 +69,16 @@ public final class ExportReplay {
             }
         });
         ReplayCounts counts = timeline.getDisplacedCount() == 0 ? ReplayCounts.NONE : replayDisplacedEvents();
+        var unexplained = new UnexplainedStates(options.stream());
         counts = runPass(new ExportFile(cells, parser, this::prepareLoggedRow), "file-order", counts, row -> {
             requireApplication(row);
+            unexplained.addRow(row);
             unknownStateCount += row.hasUnknownState ? 1 : 0;
         });
+        unexplained.requireNone(cells.getRowNoun());
         if (unknownStateCount > 0) {
             listener.reportMessage(
-                    "%s rows have kept their outcomes, because they depend on key state that rows outside the export may have set"
+                    "%s rows have kept their recorded key state, because they depend on events that the export may lack"
                             .formatted(unknownStateCount));
         }
         return counts;
@@ -107,7 +110,7 @@ public final class ExportReplay {
 
     private Optional<InputRow> prepareSortedRow(InputRow row) {
         row.isWritten = timeline.isDisplaced(row);
-        row.precedesMissingRows = timeline.precedesMissingRows(row);
+        row.lowestEventTime = timeline.getLowestEventTime();
         // The cluster has not decided history at its time, and the other pass decides the rest.
         if (!options.replacesGuards() && (timeline.isHistory(row) || !row.isWritten)) {
             row.keptReason = row.findPossibleReason(options.stream());
@@ -120,7 +123,7 @@ public final class ExportReplay {
     }
 
     private InputRow prepareLoggedRow(InputRow row) {
-        row.precedesMissingRows = timeline.precedesMissingRows(row);
+        row.lowestEventTime = timeline.getLowestEventTime();
         if (timeline.isDisplaced(row)) {
             row.isWritten = false;
             row.keptReason =

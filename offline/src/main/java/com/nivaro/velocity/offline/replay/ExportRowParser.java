@@ -181,14 +181,20 @@ final class ExportRowParser {
 
     private void readState(IntFunction<@Nullable Object> cells, InputRow row) {
         String nondefaultNames = readName(cells, nondefaultStateColumn);
+        row.state = new Object[stateColumns.length];
         if (nondefaultNames == null) {
+            try {
+                readValues(cells, stateColumns, stream.stateFields(), row.state);
+            } catch (VelocityException _) {
+                // The values only serve a check, and the schema may give a field another type.
+            }
             return;
         }
+        row.mayLackState = true;
         List<String> listedNames = List.of(nondefaultNames.split(" ", -1));
         row.newValues = new Object[fieldColumns.length];
         newValueColumns.forEach((id, column) -> row.newValues[id] =
                 readValue(cells, column, stream.fields().get(id).type()));
-        row.state = new Object[stateColumns.length];
         for (FieldDefinition field : stream.stateFields()) {
             int column = stateColumns[field.id()];
             if (listedNames.contains(field.name())) {

@@ -71,9 +71,9 @@ final class ExportTimeline {
         return lastDisplacedTime;
     }
 
-    /** Returns whether events that the file lacks can follow {@code row}. Their times are below all of the file's. */
-    boolean precedesMissingRows(InputRow row) {
-        return row.idempotencyKey != null && row.logTime < lowestEventTime;
+    /** Returns a time that exceeds those of the events before {@code --from}, and of the expired ones. */
+    long getLowestEventTime() {
+        return lowestEventTime;
     }
 
     boolean isHistory(InputRow row) {
@@ -91,7 +91,10 @@ final class ExportTimeline {
     long findTime(InputRow row) {
         Map.Entry<Long, Long> repair = repairedTimes.higherEntry(row.number);
         long logTime = repair == null ? row.logTime : Math.min(row.logTime, repair.getValue());
-        return isHistory(row) ? Math.min(row.time, logTime) : logTime;
+        // An event that is only applied must precede the history that followed it, however late it was logged.
+        return row.idempotencyKey == null && (isHistory(row) || !isDisplaced(row))
+                ? Math.min(row.time, logTime)
+                : logTime;
     }
 
     /** A cluster accepts no event this far ahead, unless its clocks are wrong. */

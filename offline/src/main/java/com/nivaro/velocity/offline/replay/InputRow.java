@@ -59,16 +59,19 @@ final class InputRow {
 
     long offset;
 
-    /** By id, the state after the recorded outcome; null for a field that the row does not show. Empty if the export lacks no state. */
+    /** By id, the state after the recorded outcome; null for a field that the row does not show. It can be empty. */
     @Nullable
     Object[] state = {};
 
-    /** By field id, the recorded values that the decision has computed from key state. Empty without {@link #state}. */
+    /** By field id, the recorded values that the decision has computed from key state. Empty unless {@link #mayLackState}. */
     @Nullable
     Object[] newValues = {};
 
-    /** See {@link ExportTimeline#precedesMissingRows}. */
-    boolean precedesMissingRows;
+    /** Whether the export says that rows outside it may have set key state. Only then has {@link #state} a {@link Marker}. */
+    boolean mayLackState;
+
+    /** See {@link ExportTimeline#getLowestEventTime}. */
+    long lowestEventTime;
 
     /** The outcome that a guarded event gets without a check of its conditions, or null. */
     @Nullable
@@ -98,7 +101,8 @@ final class InputRow {
         row.logTime = reader.readSignedVarLong();
         row.decisionIndex = (int) reader.readSignedVarLong();
         row.hasDecision = reader.readBoolean();
-        row.precedesMissingRows = reader.readBoolean();
+        row.mayLackState = reader.readBoolean();
+        row.lowestEventTime = reader.readVarLong();
         row.isWritten = reader.readBoolean();
         return row;
     }
@@ -116,7 +120,8 @@ final class InputRow {
                 .writeSignedVarLong(logTime)
                 .writeSignedVarLong(decisionIndex)
                 .writeBoolean(hasDecision)
-                .writeBoolean(precedesMissingRows)
+                .writeBoolean(mayLackState)
+                .writeVarLong(lowestEventTime)
                 .writeBoolean(isWritten);
     }
 

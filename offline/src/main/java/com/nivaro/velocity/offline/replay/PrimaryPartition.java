@@ -99,7 +99,7 @@ final class PrimaryPartition implements AutoCloseable {
         RecordedStates.Updates stateUpdates = RecordedStates.Updates.NONE;
         if (row.state.length > 0) {
             stateUpdates = recordedStates.adoptEarlierValues(row, write.getRecordKeys());
-            stored = records.findRecords(write.getRecordKeys());
+            stored = row.mayLackState ? records.findRecords(write.getRecordKeys()) : stored;
             if (stateUpdates.unknownField() != null && row.reasonIfLate != null) {
                 row.keepOutcome(row.reasonIfLate);
                 write = prepareWrite(row);

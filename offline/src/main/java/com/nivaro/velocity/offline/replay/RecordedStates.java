@@ -2,6 +2,7 @@ package com.nivaro.velocity.offline.replay;
 
 import com.nivaro.velocity.ingest.EventFormat;
 import com.nivaro.velocity.processor.apply.OfflineWindows;
+import com.nivaro.velocity.processor.definition.AggregateDefinition;
 import com.nivaro.velocity.processor.definition.DecisionDefinition;
 import com.nivaro.velocity.processor.definition.FieldDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
@@ -10,18 +11,22 @@ import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.FieldValues;
 import com.nivaro.velocity.processor.format.KeyStateRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
+import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * replay's own, so a changed rule has its effect.
  *
  * <p>No row shows the value that a decision has read and replaced. If rows may be missing before it, that value is <em>unknown</em>,
- * and the row keeps its recorded results. One thread at a time may call it.
+ * and the row keeps its recorded results. A decision whose windows reach before the file leaves its recorded state too. One thread at a time may call it.
  */
 final class RecordedStates {
     private static final Sighting NO_SIGHTING = new Sighting(new byte[0], false);
@@ -38,7 +43,7 @@ final class RecordedStates {
     /** One field of one key. */
     record Slot(ByteBuffer recordKey, int fieldId) {}
 
-    /** The slots that a row's recorded decision has updated, and one of those fields whose earlier value it reads and is unknown. */
+    /** The slots that a row's recorded decision updates on approval, and one whose earlier value it has read and replaced, and is unknown. */
     record Updates(List<Slot> slots, @Nullable FieldDefinition unknownField) {
         static final Updates NONE = new Updates(List.of(), null);
     }
@@ -59,6 +64,14 @@ final class RecordedStates {
 
     private final Map<Slot, Sighting> sightings = new HashMap<>();
 
+    /** The slots that recorded approvals have updated, unless the export may lack state. */
+    private final Set<Slot> explainedSlots = new HashSet<>();
+
+    private final BitSet confirmedDefaultIds = new BitSet();
+
+    /** By decision, the windows of the aggregates that it reads. */
+    private final List<List<TimeWindow>> readWindows;
+
     RecordedStates(ReplayOptions options, ReplayRecords records, OfflineWindows windows) {
         stream = options.stream();
         this.records = records;
@@ -67,6 +80,14 @@ final class RecordedStates {
                 .map(decision -> decision.listMembers(Member.Variable.STATE).stream()
                         .map(Member::id)
                         .collect(Collectors.toSet()))
+                .toList();
+        readWindows = stream.decisions().stream()
+                .map(decision -> stream.keys().stream()
+                        .flatMap(key -> key.aggregates().stream()
+                                .filter(aggregate ->
+                                        decision.listAggregateNames(key.index()).contains(aggregate.name())))
+                        .map(AggregateDefinition::window)
+                        .toList())
                 .toList();
         canBeUnknown = new boolean[stream.stateFields().size()];
         for (int index = 0; index < readFieldIds.size(); index++) {
@@ -90,13 +111,20 @@ final class RecordedStates {
                     continue;
                 }
                 var slot = new Slot(ByteBuffer.wrap(recordKey), field.id());
+                if (!row.mayLackState) {
+                    checkValue(row, slot, value);
+                    continue;
+                }
+                boolean precedesMissingRows = !row.isEvent() && row.logTime < row.lowestEventTime;
                 Sighting last = Objects.requireNonNullElse(
                         value.length == 0 && !canBeUnknown[field.id()]
                                 ? sightings.remove(slot)
-                                : sightings.put(slot, new Sighting(value, !row.precedesMissingRows)),
+                                : sightings.put(slot, new Sighting(value, !precedesMissingRows)),
                         NO_SIGHTING);
-                if (wasUpdated(row, field)) {
+                if (updatesField(row, field.id())) {
                     updatedSlots.add(slot);
+                }
+                if (wasUpdated(row, field.id())) {
                     if (!last.isComplete && readFieldIds.get(row.decisionIndex).contains(field.id())) {
                         unknownField = field;
                     }
@@ -122,18 +150,45 @@ final class RecordedStates {
             row.reason = "";
             row.hasUnknownState = true;
         }
-        if (unknownField != null || row.lacksEvent) {
-            updates.slots.forEach(slot -> storeValue(slot, Objects.requireNonNull(row.state[slot.fieldId])));
+        if (unknownField != null || row.lacksEvent || (!updates.slots.isEmpty() && readsMissingEvents(row))) {
+            for (Slot slot : updates.slots) {
+                row.hasUnknownState |= storeValue(slot, Objects.requireNonNull(row.state[slot.fieldId]));
+            }
         }
     }
 
-    private boolean wasUpdated(ReplayRow row, FieldDefinition field) {
-        return "".equals(row.recordedReason)
-                && row.recordedDecisionIndex != StreamDefinition.NO_DECISION
+    /** Notes what {@link UnexplainedStates} needs. */
+    private void checkValue(ReplayRow row, Slot slot, byte[] value) {
+        if (wasUpdated(row, slot.fieldId)) {
+            explainedSlots.add(slot);
+        } else if (value.length > 0 && !explainedSlots.contains(slot)) {
+            row.unexplainedFieldIds = appendId(row.unexplainedFieldIds, slot.fieldId);
+        } else if (value.length == 0 && !confirmedDefaultIds.get(slot.fieldId) && !explainedSlots.contains(slot)) {
+            confirmedDefaultIds.set(slot.fieldId);
+            row.confirmedDefaultIds = appendId(row.confirmedDefaultIds, slot.fieldId);
+        }
+    }
+
+    private static List<Integer> appendId(List<Integer> ids, int id) {
+        return Stream.concat(ids.stream(), Stream.of(id)).toList();
+    }
+
+    private boolean readsMissingEvents(ReplayRow row) {
+        return readWindows.get(row.decisionIndex).stream()
+                .anyMatch(window -> row.lowestEventTime == Long.MAX_VALUE
+                        || window.getExpiryTime(row.lowestEventTime - 1) > row.logTime);
+    }
+
+    private boolean wasUpdated(ReplayRow row, int fieldId) {
+        return "".equals(row.recordedReason) && updatesField(row, fieldId);
+    }
+
+    private boolean updatesField(ReplayRow row, int fieldId) {
+        return row.recordedDecisionIndex != StreamDefinition.NO_DECISION
                 && stream.decisions()
                         .get(row.recordedDecisionIndex)
                         .stateUpdates()
-                        .containsKey(field.id());
+                        .containsKey(fieldId);
     }
 
     /** Returns whether the row's approval, which the file has recorded, has changed its event as it did then. */
@@ -158,12 +213,20 @@ final class RecordedStates {
         return true;
     }
 
+    /** Returns whether that has changed the field's value. */
     @SuppressWarnings("ByteBufferBackingArray") // It wraps the whole array.
-    private void storeValue(Slot slot, byte[] value) {
+    private boolean storeValue(Slot slot, byte[] value) {
         byte[] recordKey = slot.recordKey.array();
         FieldValues stored = KeyStateRecord.loadFields(
                 Objects.requireNonNullElse(findRecord(recordKey), KeyStateRecord.EMPTY),
                 new FieldValues(stream.stateFields()));
+        var earlierValue = new ByteWriter();
+        if (stored.isStored(slot.fieldId)) {
+            stored.writeField(stream.stateFields().get(slot.fieldId), earlierValue);
+        }
+        if (Arrays.equals(earlierValue.toByteArray(), value)) {
+            return false;
+        }
         var fields = new ByteWriter();
         for (FieldDefinition field : stream.stateFields()) {
             if (field.id() == slot.fieldId) {
@@ -173,6 +236,7 @@ final class RecordedStates {
             }
         }
         windows.putKeyState(recordKey, KeyStateRecord.encodeValue(fields.toByteArray()));
+        return true;
     }
 
     private byte @Nullable [] findRecord(byte[] recordKey) {

@@ -6,6 +6,7 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.RecordedOutcome;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A row on its way through a replay. Each stage sets its members before the next reads them. */
@@ -44,7 +45,16 @@ final class ReplayRow {
     byte[] @Nullable [] newValues = NO_VALUES;
 
     /** See {@link InputRow}. */
-    boolean precedesMissingRows;
+    boolean mayLackState;
+
+    /** See {@link InputRow}. */
+    long lowestEventTime;
+
+    /** Of the state fields that no earlier row has set for this key, those that the row shows with their defaults. */
+    List<Integer> confirmedDefaultIds = List.of();
+
+    /** And those that it shows with other values. */
+    List<Integer> unexplainedFieldIds = List.of();
 
     /** See {@link RecordedStates}. */
     boolean hasUnknownState;

@@ -109,20 +109,23 @@ final class RequestEncoder {
 
     private void encodeState(InputRow input, ReplayRow row) {
         row.recordedDecisionIndex = input.decisionIndex;
-        row.precedesMissingRows = input.precedesMissingRows;
+        row.mayLackState = input.mayLackState;
+        row.lowestEventTime = input.lowestEventTime;
         if (input.state.length > 0) {
-            row.state = encodeValues(stream.stateFields(), input.state);
-            row.newValues = encodeValues(stream.fields(), input.newValues);
+            row.state = encodeValues(stream.stateFields(), input.state, !input.mayLackState);
+            row.newValues = encodeValues(stream.fields(), input.newValues, false);
         }
     }
 
-    /** Returns each value with its header. */
-    private byte[] @Nullable [] encodeValues(List<FieldDefinition> fields, @Nullable Object[] values) {
+    /** Returns each value with its header, or no bytes for a default. */
+    private byte[] @Nullable [] encodeValues(
+            List<FieldDefinition> fields, @Nullable Object[] values, boolean omitsDefaults) {
         byte[] @Nullable [] texts = encodeTexts(fields, values);
         byte[] @Nullable [] encoded = new byte[values.length][];
         for (int id = 0; id < values.length; id++) {
             Object value = values[id];
-            if (value instanceof InputRow.Marker) {
+            if (value instanceof InputRow.Marker
+                    || (omitsDefaults && value != null && isDefault(fields.get(id), value, texts[id]))) {
                 encoded[id] = NO_BYTES;
             } else if (value != null) {
                 var field = new ByteWriter(16);
@@ -197,13 +200,14 @@ final class RequestEncoder {
     /** It leaves out the default of a mutable field, as the original request did. */
     private static void writeField(
             FieldDefinition field, @Nullable Object value, byte @Nullable [] text, ByteWriter fields) {
-        boolean isOmitted = value != null
-                && field.mutable()
-                && field.hasDefault()
-                && (text == null ? toNumber(value) == field.defaultNumber() : Arrays.equals(text, field.defaultText()));
-        if (value != null && !isOmitted) {
+        if (value != null && !(field.mutable() && isDefault(field, value, text))) {
             writeValue(field, value, text, fields);
         }
+    }
+
+    private static boolean isDefault(FieldDefinition field, Object value, byte @Nullable [] text) {
+        return field.hasDefault()
+                && (text == null ? toNumber(value) == field.defaultNumber() : Arrays.equals(text, field.defaultText()));
     }
 
     private static void writeValue(FieldDefinition field, Object value, byte @Nullable [] text, ByteWriter fields) {
