@@ -16,6 +16,8 @@
 
 If that read misses an erasure, or before `upgrade finalize`, the call fails with `no_quorum` and says that the key may be bound. Its repetition gets `erased`.
 
+An independent test of this fix found that a client learned the level only when it connected, so a finalized upgrade left every running client without the check. Shards now announce a new level.
+
 **The second part.** After accepted data loss, the search for kept outcomes met the erased outcome of another card, and passed `erased` on, which tells the caller to stop using its own card. Such an outcome now counts as another target's, unless the caller's key is erased in that partition.
 
 **Test.** `ErasureApiTest.leavesTheIdempotencyKeyOfARefusedDecisionFree`, `ErrorPromisesTest.deniesABindingOnlyIfTheCallCreatedNone`, and two cases of `KeptOutcomeCheckTest`, of which one was expected to fail.

@@ -162,6 +162,18 @@ public final class RequestRouter {
         return cluster.writeKeyValue(new ByteWriter(), stream, stream.getKeyIndex(keyName), keyValue);
     }
 
+    /** Returns the partition of a primary key, or -1 if the request is invalid or needs a newer schema. */
+    public int findPrimaryPartition(String streamName, String key) {
+        ClusterMetadata cluster = submitter.getMetadata();
+        try {
+            return cluster == null
+                    ? -1
+                    : cluster.writeKeyValue(new ByteWriter(), cluster.getStream(streamName), 0, key);
+        } catch (VelocityException invalid) {
+            return -1;
+        }
+    }
+
     /**
      * Fails with {@link ErrorCode#IDENTITY_CONFLICT} if accepted data loss has taken the binding of the idempotency key in
      * the routed decision {@code body}, and kept its outcome for another stream or primary key. It binds nothing.

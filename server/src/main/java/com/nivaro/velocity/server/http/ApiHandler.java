@@ -48,6 +48,9 @@ final class ApiHandler {
     private final FeedCallLimiter feedCalls =
             new FeedCallLimiter(Runtime.getRuntime().maxMemory());
 
+    /** Their pages queue ahead of all callers' answers in the client, so few run at once whatever the heap. */
+    private final FeedCallLimiter listings = new FeedCallLimiter(0);
+
     ApiHandler(
             VelocityClient client,
             RouteAccess access,
@@ -163,7 +166,7 @@ final class ApiHandler {
             case READ_STATE ->
                 clock.labelAnswer(
                         client.readStateAsync(path.get(3), path.get(5), path.get(6), getReadOptions(target, clock)));
-            case LIST_EVENTS -> listEvents(path.get(3), target, body, charge, clock);
+            case LIST_EVENTS -> listEvents(path.get(3), target, body, caller, charge, clock);
             case ERASE ->
                 client.eraseAsync(
                                 path.get(3),
@@ -302,12 +305,20 @@ final class ApiHandler {
                                         .formatted(IDEMPOTENCY_KEY_HEADER))));
     }
 
-    /** A listing holds nothing while it waits for its partition. Its page counts from its arrival. */
+    /** Listings that wait for one partition delay none of another. A page counts against the budget from its arrival. */
     private CompletableFuture<?> listEvents(
-            String stream, RequestTarget target, ByteWriter body, ResultCharge charge, ClockCheck clock) {
+            String stream,
+            RequestTarget target,
+            ByteWriter body,
+            Caller caller,
+            ResultCharge charge,
+            ClockCheck clock) {
         ListRequest request = StrictJsonReader.parseBody(body, RequestBodies::readListRequest);
         ReadOptions options = getReadOptions(target, clock);
-        return clock.labelAnswer(client.listEventsAsync(stream, request, options))
+        return clock.labelAnswer(listings.submitCall(
+                        List.of(caller.principal().name(), stream, router.findPrimaryPartition(stream, request.key())),
+                        target.getTimeout(DEFAULT_TIMEOUT_MILLIS),
+                        timeout -> client.listEventsAsync(stream, request, options.withTimeout(timeout))))
                 .thenApply(page -> {
                     long byteCount = ResultCharge.estimateBytes(page) - HttpConnection.UNCOUNTED_BYTES;
                     return byteCount <= 0 || charge.tryAddBytes(byteCount)

@@ -15,8 +15,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the reads of the outcome feed that run at once in the gateway. Each holds a page of every partition, which is
- * 8 MiB and one outcome per partition at most. The others wait in order. A consumer may always run one call, because those
+ * Bounds the reads of the outcome feed, or the listings, that run at once in the gateway. A feed read holds a page of
+ * every partition, which is 8 MiB and one outcome per partition at most. The others wait in order. A consumer may always run one call, because those
  * of another can wait for minutes. Thread-safe.
  */
 final class FeedCallLimiter {
@@ -49,7 +49,7 @@ final class FeedCallLimiter {
                         removeWaitingPermit(permit);
                         throw new VelocityException(
                                 ErrorCode.OVERLOADED,
-                                "the node is reading %s pages of the outcome feed already".formatted(maxCallCount));
+                                "the node is reading %s pages of this kind already".formatted(maxCallCount));
                     }
                     CompletableFuture<T> result = permit.grant.thenCompose(_ -> call.apply(
                             Duration.ofNanos(Math.max(MIN_TIMEOUT_NANOS, deadlineNanos - MonotonicClock.nanoTime()))));

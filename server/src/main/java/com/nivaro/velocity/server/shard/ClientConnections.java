@@ -44,6 +44,7 @@ final class ClientConnections {
     private final RequestRouting routing;
     private ClusterLayout layout;
     private volatile Schema schema;
+    private int featureLevel;
     private long lossCount;
     private boolean hasOldDecisionIds;
     private long bufferBytes;
@@ -157,7 +158,20 @@ final class ClientConnections {
 
     void announceLayout(ClusterLayout newLayout) {
         layout = newLayout;
-        sendToAllClients(FrameType.LAYOUT_CHANGED, writer -> layout.write(writer.writeVarLong(layout.getVersion())));
+        sendToAllClients(FrameType.LAYOUT_CHANGED, this::writeLayout);
+    }
+
+    /** The level follows the layout, where clients of earlier releases ignore it. */
+    void announceFeatureLevel(int newLevel) {
+        if (newLevel > featureLevel) {
+            featureLevel = newLevel;
+            sendToAllClients(FrameType.LAYOUT_CHANGED, this::writeLayout);
+        }
+    }
+
+    private void writeLayout(ByteWriter writer) {
+        layout.write(writer.writeVarLong(layout.getVersion()));
+        writer.writeVarLong(featureLevel);
     }
 
     /** A request that is on its way may hold ids of a lost schema version, so each client must get a new WELCOME first. */

@@ -192,6 +192,7 @@ public final class ShardThread implements ShardHost {
             getShard().recordReachedEpoch(state.serviceHistory().getReachedEpoch());
             getShard().updateSchema(schema);
             clients.announceLossCount(state.getLossCount());
+            clients.announceFeatureLevel(state.featureLevels().activeLevel());
             clients.announceDecisionIdRules(DecisionIdRules.hasOldRules(state));
         });
     }

@@ -15,6 +15,7 @@ import com.nivaro.velocity.client.OutcomePage;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.protocol.frame.HistoryRequestBody;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
@@ -35,6 +36,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Erases through the Java client and HTTP, on three real nodes. */
 @Tag("extended")
@@ -137,11 +140,26 @@ class ErasureApiTest {
         }
     }
 
-    @Test
-    void leavesTheIdempotencyKeyOfARefusedDecisionFree() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leavesTheIdempotencyKeyOfARefusedDecisionFree(boolean connectsBeforeFinalization) throws IOException {
+        if (connectsBeforeFinalization) {
+            InProcessCluster.NODE_IDS.forEach(nodeId -> cluster.setSupportedLevels(nodeId, new FeatureRange(2, 3)));
+            cluster.startAllNodes();
+            cluster.stopAllNodes();
+            InProcessCluster.NODE_IDS.forEach(nodeId -> cluster.setSupportedLevels(nodeId, FeatureRange.CURRENT_BUILD));
+        }
         cluster.startAllNodes();
         try (VelocityClient client = connectClient(ADMIN_SECRET);
                 VelocityClient application = connectClient(APPLICATION_SECRET)) {
+            int level = FeatureRange.CURRENT_BUILD.maxLevel();
+            assertThat(application.getMetadata().featureLevels().isLevelActive(level))
+                    .isNotEqualTo(connectsBeforeFinalization);
+            InProcessCluster.waitUntil("the highest level is active", () -> {
+                var _ = catchThrowable(
+                        () -> client.submitMetadataCommand(new MetadataCommand.FinalizeUpgrade(level), false));
+                return client.getMetadata().featureLevels().isLevelActive(level);
+            });
             client.append(STREAM, createCharge(KEPT_CARD, "m1"));
             Token token = client.erase(STREAM, ERASED_CARD);
             for (int nodeId : InProcessCluster.NODE_IDS) {

@@ -211,7 +211,7 @@ class EventListTest {
                 "POST",
                 LIST.replace("30000", "600000") + "&min_position=" + Token.of(token.getClusterId(), unreachedOffsets),
                 "{'key':'waiting'}",
-                "Authorization: Bearer " + ANALYST_SECRET);
+                "Authorization: Bearer " + ADMIN_SECRET);
         List<RawHttpConnection> connections = new ArrayList<>();
         try (var http = new RawHttpConnection(cluster.getHttpPort(1))) {
             // Exceeds the feed's limit of one page per 128 MiB of heap.
@@ -221,7 +221,9 @@ class EventListTest {
             }
 
             for (int count = 0; count < 20; count++) {
-                assertThat(postList("{'key':'waiting'}").requireOk().get("events"))
+                assertThat(http.post(LIST, "{'key':'waiting'}", "Authorization: Bearer " + ANALYST_SECRET)
+                                .requireOk()
+                                .get("events"))
                         .hasSize(1);
             }
             http.send(RawHttpConnection.formatRequest(

@@ -146,8 +146,13 @@ public final class ConnectionPool implements ConnectionListener {
     @Override
     public void receiveLayout(ByteReader frame) {
         ClusterMetadata cluster = Objects.requireNonNull(metadata);
-        if (frame.readVarLong() > cluster.getLayout().getVersion()) {
-            updateLayout(cluster, ClusterLayout.read(frame));
+        boolean isNewer = frame.readVarLong() > cluster.getLayout().getVersion();
+        ClusterLayout layout = ClusterLayout.read(frame);
+        if (frame.hasRemaining()) {
+            cluster.getWrittenOffsets().recordFeatureLevel(frame.readVarInt());
+        }
+        if (isNewer) {
+            updateLayout(cluster, layout);
         }
     }
 
