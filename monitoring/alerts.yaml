@@ -47,12 +47,12 @@ groups:
           summary: "Secondary-key updates on {{ $labels.instance }} have waited more than 10 s."
       - alert: VelocityRequestsFailing
         expr: |
-          sum(rate(velocity_request_errors_total{code=~"overloaded|no_quorum|position_not_reached|outcome_unknown"}[2m]))
+          sum(rate(velocity_request_errors_total{code=~"overloaded|no_quorum|position_not_reached|outcome_unknown|archive_unavailable|restore_not_accepted"}[2m]))
           / sum(rate(velocity_requests_total[2m])) > 0.01
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "More than 1% of the requests fail for lack of capacity or a quorum."
+          summary: "More than 1% of the requests fail for lack of capacity, a quorum, the archive or an acceptance."
       - alert: VelocityAppendLatencyHigh
         expr: |
           histogram_quantile(0.99,

@@ -157,7 +157,10 @@ final class StatusReporter {
                 status,
                 status.problem().startsWith("refuses writes")
                         || (replica.getRaft().isOwner()
-                                && context.clockSampler().findRefusalProblem(state) != null),
+                                && (context.clockSampler().findRefusalProblem(state) != null
+                                        || state.hasUnavailableDecision(Math.max(
+                                                state.getLogTime(),
+                                                context.clock().getTimeMillis())))),
                 computeStalenessMillis(replica.getReads().getSecondaryFreshInstantNanos(), nowNanos),
                 state.getKeyCount(),
                 state.listAggregateMemory(),

@@ -244,6 +244,11 @@ public final class PartitionState implements AutoCloseable {
         return readiness.getReadiness(getLogTime());
     }
 
+    /** Returns whether a decision is refused at {@code timeMillis}, for any cause. */
+    public boolean hasUnavailableDecision(long timeMillis) {
+        return new DecisionAvailability(components).hasUnavailableDecision(timeMillis);
+    }
+
     /** Returns whether a decision is refused at {@code timeMillis}, because it reads an incomplete aggregate. */
     public boolean refusesAnyDecision(long timeMillis) {
         return new DecisionAvailability(components).refusesAnyDecision(timeMillis);

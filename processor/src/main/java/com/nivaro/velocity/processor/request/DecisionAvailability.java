@@ -11,6 +11,7 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.SchemaProgress;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +71,21 @@ public record DecisionAvailability(PartitionComponents components) {
                         .anyMatch(decision -> !decision.isDropped()
                                 && !listIncompleteInputs(stream, decision, timeMillis)
                                         .isEmpty()));
+    }
+
+    /** Returns whether some decision that serves is refused at {@code timeMillis}, for any cause. */
+    public boolean hasUnavailableDecision(long timeMillis) {
+        boolean needsAcceptance = components.restoreGuard().findProblem() != null;
+        return refusesAnyDecision(timeMillis)
+                || components.getSchema().getStreams().stream()
+                        .anyMatch(stream -> IntStream.range(
+                                        0, stream.decisions().size())
+                                .filter(index -> !stream.decisions().get(index).isDropped())
+                                .anyMatch(index -> (needsAcceptance
+                                                && !components
+                                                        .archivedDecisions()
+                                                        .isResumed(stream, index))
+                                        || findArchiveProblem(stream, index, timeMillis) != null));
     }
 
     private @Nullable String findArchiveProblem(StreamDefinition stream, int decisionIndex, long timeMillis) {
