@@ -45,6 +45,8 @@ Missing outcomes are inserted by rewriting the partition's permanent segments, b
 Merging the old store into a copy before it is installed would delay each copy by two scans, while writes may wait for it. The old segments are kept by hard links instead, and merged in the background like a peer's.
 Until then the replica answers no peer's query, so nobody takes its records for all that it has.
 
+Records from a sender that is not known to be complete also take that mark from the receiver. The first version kept it, but the sender's compaction can move an outdated key state into the tail, where it has a valid checksum.
+
 ## What cannot be repaired
 
 After the merges, each replica searches its own records:
@@ -54,6 +56,7 @@ After the merges, each replica searches its own records:
 | An idempotency key was decided twice | Two feed records, or two different bindings, have it |
 | No replica has an outcome | The feed lacks a number, in a stream without guarded appends |
 | An event lacks an update | It has fewer later versions than approvals that update it. Either no replica has the update, or this one lacked it when a later decision was made, perhaps as the owner |
+| Key state lacks an update | It differs from the last outcome that updates it, in a field that only decisions on a key update |
 
 The third is cautious: it also reports a follower that lacked the first of two partial refunds, where nothing was paid twice. The stores do not say who was the owner.
 
@@ -67,7 +70,7 @@ Below level 4 nothing can be logged or stored, so each start repeats the work, a
 ## Limits
 
 - Between a node's start and the end of its comparison, an incomplete owner can still decide wrongly. The audit then reports that.
-- A gap that all replicas share is not found in key state, in bindings, or in the feed of a stream with guarded appends.
+- A gap that all replicas share is not found in key state that a guarded append or a decision on an event updates, in bindings, or in the feed of a stream with guarded appends.
 - A move does not wait for the comparison, so the operator should not drain or replace a node until `unreconciled_replica_count` is 0.
 - Spilled deltas are not compared. A destination gets them from any replica that has them, and the status reports the backlog until then.
 

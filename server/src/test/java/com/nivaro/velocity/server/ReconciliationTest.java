@@ -6,6 +6,7 @@ import static com.nivaro.velocity.server.InProcessCluster.waitForProblem;
 import static com.nivaro.velocity.server.InProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.client.DecisionRequest;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.ReadOptions;
@@ -20,6 +21,7 @@ import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.storage.checkpoint.StoredRecords;
 import com.nivaro.velocity.storage.checkpoint.StoredRecords.Version;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -188,13 +190,40 @@ final class ReconciliationTest {
     void stopsDecisionsUntilAGapThatNoReplicaCanFillIsAccepted() throws IOException {
         List<Version> lost = new ArrayList<>(selectVersions(version -> isOutcomeOf("refund-3", version)));
         lost.add(selectVersions(ReconciliationTest::isUpdate).get(5));
-        for (int nodeId : NODE_IDS) {
-            getRecords(nodeId).removeVersions(lost);
-        }
+        removeFromAllReplicas(lost);
 
         upgradeNodes();
         try (VelocityClient client = cluster.connectClient()) {
             acceptLoss(client, "outcomes that no replica has: 1, approvals of events that lack an update: 1");
+        }
+    }
+
+    @Test
+    void stopsDecisionsUntilKeyStateThatNoReplicaHasIsAccepted() throws IOException {
+        removeFromAllReplicas(List.of(findNewestState(false)));
+
+        upgradeNodes();
+        try (VelocityClient client = cluster.connectClient()) {
+            acceptLoss(client, "approvals whose key state no replica has: 1");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(message = "the lost state stops decisions")
+    void reportsKeyStateOfAGuardedAppendThatNoReplicaHas() throws IOException {
+        removeFromAllReplicas(List.of(findNewestState(true)));
+
+        upgradeNodes();
+        try (VelocityClient client = cluster.connectClient()) {
+            finalizeUpgrade(client);
+            waitUntil(
+                    "all findings are logged",
+                    () -> NODE_IDS.stream()
+                            .allMatch(nodeId -> getRecords(nodeId).isProven()));
+
+            assertThat(refusesDecisions(client))
+                    .as("the lost state stops decisions")
+                    .isTrue();
         }
     }
 
@@ -217,6 +246,19 @@ final class ReconciliationTest {
                         .containsEntry("limit", 1000L * (round - 1));
             }
         }
+    }
+
+    private void removeFromAllReplicas(List<Version> lostVersions) throws IOException {
+        for (int nodeId : NODE_IDS) {
+            getRecords(nodeId).removeVersions(lostVersions);
+        }
+    }
+
+    /** Returns the last state of a card, which guarded appends update, or of an account. */
+    private Version findNewestState(boolean isOfCard) {
+        return selectVersions(version -> isKeyState(version)
+                        && new String(version.decodeKey(), StandardCharsets.ISO_8859_1).contains("card") == isOfCard)
+                .getLast();
     }
 
     /** Node 3 keeps {@code lostVersions}, and applies the decision later. */

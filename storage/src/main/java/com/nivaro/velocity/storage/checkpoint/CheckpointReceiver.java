@@ -210,7 +210,7 @@ final class CheckpointReceiver {
         var records = new RecordReceiver(catchUpDirectory, base, context, stream, pacer);
         try {
             files.requireSpace(tail.countStoredBytes());
-            records.adoptBase();
+            records.adoptBase(offer.segments());
             files.requestFiles(offers, file -> !file.isHistoryFile());
             stream.sendBoolean(true);
             records.receiveRecords(

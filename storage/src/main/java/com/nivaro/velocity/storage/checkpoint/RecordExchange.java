@@ -66,6 +66,10 @@ final class RecordExchange {
     static void sendRecords(TransferStream stream, RecordQuery query, Path directory, int partition, Pacer pacer)
             throws IOException {
         Manifest manifest = Manifest.readFrom(directory, partition);
+        if (manifest.checkpoint() == null) {
+            sendRefusal(stream);
+            return;
+        }
         Origin origin = Origin.create(manifest, true);
         var header = new ByteWriter();
         origin.checkpoint.write(header);

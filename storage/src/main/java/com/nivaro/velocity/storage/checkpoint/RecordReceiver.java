@@ -54,9 +54,11 @@ final class RecordReceiver {
     /**
      * Moves the base, without its spilled deltas, to this receiver's directory. It links the files that it need not append to,
      * and copies the others.
+     *
+     * @param sent the sender's segments. If those are incomplete, a compaction can have moved outdated key state into their tail.
      */
-    void adoptBase() throws IOException {
-        SegmentState segments = base.history().segments().dropOutbox();
+    void adoptBase(SegmentState sent) throws IOException {
+        SegmentState segments = base.history().segments().dropOutbox().limitCompleteness(sent);
         if (base.directory().equals(directory)) {
             commitProgress(base.history().withSegments(segments), base.newest(), base.start(), base.purgedOffset());
             return;

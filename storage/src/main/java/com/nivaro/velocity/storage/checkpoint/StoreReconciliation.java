@@ -5,6 +5,7 @@ import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Pacer;
 import com.nivaro.velocity.storage.history.segment.Completeness;
+import com.nivaro.velocity.storage.reconciliation.KeyStateAudit;
 import com.nivaro.velocity.storage.reconciliation.OutcomeAudit;
 import com.nivaro.velocity.storage.reconciliation.SnapshotRecords;
 import java.io.Closeable;
@@ -223,6 +224,7 @@ public final class StoreReconciliation {
         store.readSnapshot((records, summary) -> {
             if (summary.mayFollowCatchUpByRecords()) {
                 describeFindings(new OutcomeAudit(store, records, summary).runAudit(), parts);
+                describeKeyState(new KeyStateAudit(records, summary).listKeysWithoutUpdate(), parts);
             }
         });
         if (current.merger.getUnorderedStateCount() > 0) {
@@ -235,6 +237,14 @@ public final class StoreReconciliation {
         }
         LOGGER.info("Partition {} has compared its records with those of the other replicas", partition);
         current.isAudited = true;
+    }
+
+    private void describeKeyState(Set<String> idempotencyKeys, List<String> parts) {
+        idempotencyKeys.forEach(key -> LOGGER.error(
+                "Partition {} lacks the key state that was approved with the idempotency key {}", partition, key));
+        if (!idempotencyKeys.isEmpty()) {
+            parts.add("approvals whose key state no replica has: " + idempotencyKeys.size());
+        }
     }
 
     private void describeFindings(OutcomeAudit.Findings findings, List<String> parts) {

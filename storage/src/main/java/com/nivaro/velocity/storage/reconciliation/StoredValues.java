@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 
 /** Compares stored events and key state with the values that an outcome gives for them. */
 final class StoredValues {
@@ -41,8 +42,15 @@ final class StoredValues {
 
     /** Returns whether the record of an event or of key state has the values that are in {@code outcomeFields}. */
     static boolean matchesOutcome(CheckpointSummary summary, byte[] key, byte[] value, byte[] outcomeFields) {
+        return matchesOutcome(summary, key, value, outcomeFields, _ -> true);
+    }
+
+    /** The same for the fields whose ids {@code isCompared} accepts. */
+    static boolean matchesOutcome(
+            CheckpointSummary summary, byte[] key, byte[] value, byte[] outcomeFields, IntPredicate isCompared) {
         StreamDefinition stream = getStream(summary, key).definition();
         Map<Integer, ByteBuffer> expected = decodeFields(outcomeFields);
+        expected.keySet().removeIf(id -> !isCompared.test(id));
         FieldValues values;
         if (RecordKeys.isEventKey(key)) {
             values = EventRecord.decode(value).loadFields(new FieldValues(stream.fields()));

@@ -160,6 +160,20 @@ class CatchUpProofTest {
     }
 
     @Test
+    void keepsItsFormerStoreAfterRecordsOfASenderThatMayBeIncomplete() throws Exception {
+        StoreFixture sender = createReplica(false);
+        StoreFixture receiver = createReplica(true);
+        sender.store.enableChecksums();
+        // A compaction can have moved outdated key state into these records.
+        putMissedRecords(sender);
+
+        TransferPipe.catchUpByRecords(sender, receiver);
+
+        assertThat(readSegments(receiver).completeness()).isEqualTo(Completeness.CHECKSUMMED);
+        assertThat(receiver.findFiles("superseded-.*")).hasSize(1);
+    }
+
+    @Test
     void keepsALogarithmicNumberOfExtents() throws Exception {
         try (var replica = new StoreFixture(directory, 2000)) {
             replica.writeCheckpointsThrough(150);

@@ -102,6 +102,13 @@ public record SegmentState(
                 logIndex < 0 ? Completeness.PROVEN : Completeness.CHECKSUMMED);
     }
 
+    /** Returns this state, which has checksums, as that of a store that also has records of {@code source}. */
+    public SegmentState limitCompleteness(SegmentState source) {
+        return source.completeness == Completeness.PROVEN
+                ? this
+                : new SegmentState(nextFileId, segments, dictionaries, endOffsets, Completeness.CHECKSUMMED);
+    }
+
     /** Returns this state, which has checksums, as that of a store with every record of its log. */
     SegmentState markProven() {
         return new SegmentState(nextFileId, segments, dictionaries, endOffsets, Completeness.PROVEN);
