@@ -75,6 +75,7 @@ class RandomFaultsTest {
                         "transfers_of_records",
                         "reused_files",
                         "maintenance_steps_during_listings",
+                        "store_reconciliations",
                         "delayed_feature_levels");
     }
 

@@ -3,6 +3,7 @@ package com.nivaro.velocity.simulator.cluster;
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.format.StoredHistory;
 import com.nivaro.velocity.processor.state.CheckpointCut;
+import com.nivaro.velocity.processor.state.CheckpointSummary;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.simulator.filesystem.FileFault;
 import com.nivaro.velocity.simulator.filesystem.SimulatedFileSystem;
@@ -11,6 +12,7 @@ import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
 import com.nivaro.velocity.storage.checkpoint.PartitionStore;
 import com.nivaro.velocity.storage.checkpoint.ReceiveOptions;
 import com.nivaro.velocity.storage.checkpoint.StorePurge;
+import com.nivaro.velocity.storage.checkpoint.StoreReconciliation;
 import com.nivaro.velocity.storage.file.Directories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -136,6 +138,32 @@ final class RealCheckpointStore implements CheckpointStore {
 
     long getRequestedIndex() {
         return opened == null ? 0 : opened.store().getTransfers().getRequestedIndex();
+    }
+
+    StoreReconciliation.Connection openConnection() {
+        cluster.countEvent("reconciliation_queries");
+        return getOpened().openConnection();
+    }
+
+    /** No run destroys a single record, so a report of lost ones fails it. */
+    void advanceReconciliation(StoreReconciliation.Peers peers, boolean canStoreResult) {
+        StoreReconciliation reconciliation = getOpened().store().getReconciliation();
+        tryUpdate("reconciliations", false, store -> {
+            boolean wasPending = reconciliation.isPending();
+            reconciliation.advanceReconciliation(
+                    CheckpointSummary.createReader(
+                            cluster.getSchemas().getInitialSchema(),
+                            partition,
+                            cluster.getSettings().partitionCount()),
+                    peers,
+                    canStoreResult,
+                    store.getTransfers().getTransferPacer());
+            return wasPending && !reconciliation.isPending();
+        });
+        if (reconciliation.getFinding() != null) {
+            throw new IllegalStateException(
+                    "partition=%s reports lost records: %s".formatted(partition, reconciliation.getFinding()));
+        }
     }
 
     StorePurge getPurge() {

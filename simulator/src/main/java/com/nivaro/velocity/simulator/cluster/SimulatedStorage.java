@@ -53,6 +53,7 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
     RecoveredPartition recoverPartition() {
         files.store.openStore();
         startMaintenance();
+        scheduleReconciliation();
         return new RecoveredPartition(partition, restoreState(), disk.recoverLog(partition), this);
     }
 
@@ -279,6 +280,21 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
             runUpdate(
                     store.getMaintenanceStepNanos(),
                     () -> store.isOpen() && store.tryRunMaintenance() ? this::startMaintenance : () -> {});
+        }
+    }
+
+    private void scheduleReconciliation() {
+        if (files.store instanceof RealCheckpointStore store) {
+            runUpdate(250 * MILLISECOND, () -> {
+                if (!store.isOpen()) {
+                    return () -> {};
+                }
+                if (!files.hasDamagedCheckpoint) {
+                    store.advanceReconciliation(
+                            new ReconciliationPeers(cluster, node.getId(), partition), hasRecordChecksums());
+                }
+                return this::scheduleReconciliation;
+            });
         }
     }
 

@@ -70,10 +70,11 @@ final class PaymentModel {
             if (exchange.operation() instanceof PaymentWrite(PaymentRequest request)
                     && exchange.response() instanceof PaymentEffect answer) {
                 addAnswer(request, answer, exchange);
-            } else if (exchange.response() instanceof Refusal refusal && refusal.code() == ErrorCode.OUTCOME_UNKNOWN) {
-                unknownAttempts.add(exchange.operation());
             }
         }
+        exchanges.stream()
+                .filter(this::hasUnknownEffect)
+                .forEach(exchange -> unknownAttempts.add(exchange.operation()));
         for (Operation attempt : unknownAttempts) {
             if (attempt instanceof PaymentWrite(Charge charge)) {
                 addWrite(new Write(charge.id(), charge, null));
@@ -131,6 +132,15 @@ final class PaymentModel {
             }
         }
         return new Range(knownSum, knownSum + uncertainSum);
+    }
+
+    /** A forwarded write can get {@code erased} although it took effect, but not one that was sent after the erasure. */
+    private boolean hasUnknownEffect(Exchange exchange) {
+        return exchange.operation() instanceof PaymentWrite(PaymentRequest request)
+                && exchange.response() instanceof Refusal refusal
+                && (refusal.code() == ErrorCode.OUTCOME_UNKNOWN
+                        || (refusal.code() == ErrorCode.ERASED
+                                && exchange.sentNanos() <= getErasure(request.card()).answeredNanos));
     }
 
     private void addAnswer(PaymentRequest request, PaymentEffect answer, Exchange exchange) {

@@ -7,6 +7,7 @@ import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
 import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
 import com.nivaro.velocity.storage.checkpoint.PartitionStore;
 import com.nivaro.velocity.storage.checkpoint.ReceiveOptions;
+import com.nivaro.velocity.storage.checkpoint.StoreReconciliation;
 import com.nivaro.velocity.storage.checkpoint.StoredCheckpoint;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.history.HistoryOptions;
@@ -69,6 +70,17 @@ public record SimulatedStore(CheckpointStorage storage, PartitionStore store) im
         } finally {
             sending.join();
         }
+    }
+
+    /** Serves one query of a peer's reconciliation on a thread, which closing the connection awaits. */
+    public StoreReconciliation.Connection openConnection() {
+        var requests = new BytePipe(Long.MAX_VALUE);
+        var responses = new BytePipe(Long.MAX_VALUE);
+        var sending = CompletableFuture.runAsync(() -> sendCheckpoint(requests, responses), Thread::startVirtualThread);
+        return new StoreReconciliation.Connection(responses.openInput(), requests, () -> {
+            requests.close();
+            sending.join();
+        });
     }
 
     public static Path getPartitionDirectory(SimulatedFileSystem fileSystem, int partition) {
