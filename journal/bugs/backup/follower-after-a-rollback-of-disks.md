@@ -10,6 +10,9 @@ If the new history had reached the same epoch and a higher index, it noticed not
 **Fix.** The follower is a [witness](../../design/epoch-history.md#callers-as-witnesses), like a Java client. It checks each partition's highest seen offset at its start, after a failure and at a jump, before it takes any entry. The offsets are stored in the nonce that precedes each report, so the log's format is unchanged.
 A lost one stops the partition's decisions and makes a gap. A refund that the rolled-back partition approved before that check may be a repetition, so the follower confirms none until the loss is accepted.
 
+A test of this fix found two faults in it. The follower repeated its report in every barrier, and so undid each acceptance. And a partition skips only past offsets that are a few restarts ahead, so no acceptance covered the offset of older snapshots.
+It now reports once, and reports a nearer offset in place of a distant one.
+
 **Tests.** `ArchiveAfterLossTest.stopsDecisionsAfterARollbackOfDisksThatLostAnArchivedRefund` and `PartitionReaderTest`.
 
 **Cost.** One read per partition after a start, a failure or an election. The first follower after one of 0.4.0 has no stored offsets.

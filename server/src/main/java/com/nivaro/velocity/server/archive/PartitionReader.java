@@ -31,6 +31,9 @@ final class PartitionReader {
     /** A restart skips a random number of offsets, so two histories are further apart than this, and two pages of one rarely are. */
     private static final long MAX_UNCHECKED_OFFSET_STEP = 1L << 18;
 
+    /** A partition skips past a reported offset only if that is near, and an acceptance covers no other. Every offset beyond its end is lost alike. */
+    private static final long MAX_REPORTED_LEAD = 4 * Timelines.MIN_RESTART_GAP;
+
     /** No replica can continue the entries that have been read. */
     static final class GapException extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -219,7 +222,7 @@ final class PartitionReader {
 
     /** Throws unless the history that has reached {@code offset} contains everything that was seen before. */
     private void requireSeenOffset(long offset) {
-        long previousOffset = seenOffset;
+        long previousOffset = Math.min(seenOffset, offset + MAX_REPORTED_LEAD);
         boolean isContinuous =
                 !needsOffsetCheck && offset >= previousOffset && offset - previousOffset < MAX_UNCHECKED_OFFSET_STEP;
         PositionStatus status = previousOffset == 0 || isContinuous

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.PositionStatus;
+import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.frame.LogPage;
 import com.nivaro.velocity.protocol.frame.LogRequest;
@@ -91,6 +92,16 @@ final class PartitionReaderTest implements PartitionReader.Replicas {
         assertThat(reader.readBarrier().appliedOffset()).isEqualTo(appliedOffset);
         assertThat(reader.getWitnessedOffset()).isEqualTo(appliedOffset);
         assertThat(reportedOffsets).containsExactly(lostOffset);
+    }
+
+    @Test
+    void reportsAnOffsetThatAnAcceptanceCanCoverAfterARollbackOverManyRestarts() {
+        reader.setWitnessedOffset(appliedOffset + 100 * Timelines.MIN_RESTART_GAP);
+        status = PositionStatus.LOST;
+        assertThatThrownBy(reader::readBarrier).hasMessageContaining("rollback of disks");
+
+        assertThat(reportedOffsets).containsExactly(reader.getWitnessedOffset());
+        assertThat(reader.getWitnessedOffset() - appliedOffset).isBetween(1L, 8 * Timelines.MIN_RESTART_GAP);
     }
 
     @Override
