@@ -15,6 +15,9 @@ An earlier cut whose base is gone gives a warning. It cannot be told from an int
 
 The follower checks the catalog and the names and sizes of all files at its start, and then every second the catalog, eight partitions and the names of 1,000 objects of the log since the base (`BaseCheck`). After a loss it writes no cut until a new base is complete, so archived decisions wait, and status reports the lag.
 
+A second independent test then deleted an object in the middle of the log, which the follower did not notice, and the newest objects, which verified as `intact`. The check of the names and the [watermark](../../design/erasures-in-a-restore.md#a-damaged-end-of-the-log) cover those.
+No step may delete an object of the log, so an operator had no way to get a new base for a damaged one. A follower now reads the objects since the base once after its start.
+
 ## Test
 
 `VerificationTest.reportsTheMissingBaseOfTheLatestCutWhichTheNextFollowerReplacesBeforeARefund` and `replacesABaseThatLosesAFileWhileTheFollowerRuns`.

@@ -103,6 +103,7 @@ public final class ArchiveFollower {
 
     private @Nullable PendingWrite pendingWrite;
     private @Nullable Cycle previousCycle;
+    private CutClock cutClock = new CutClock(0);
     private boolean hasGap;
     private boolean needsClaimReports = true;
     private boolean isExpectedByAll;
@@ -180,7 +181,8 @@ public final class ArchiveFollower {
         Base base = entries.base();
         reader.restartAt(entries.ends());
         bases.restartAt(base, base == null ? 0 : log.estimateBytes(base.firstSequence(), claim.sequence()));
-        bases.startChecks();
+        bases.startChecks(claim.sequence());
+        cutClock = new CutClock(claim.latestCut().timeMillis());
         return claim;
     }
 
@@ -269,12 +271,14 @@ public final class ArchiveFollower {
                         cycle.first.get(partition).appliedIndex(),
                         cycle.second.get(partition).appliedIndex()))
                 .toList();
+        long clusterMillis = cycle.first.stream()
+                .mapToLong(LogPage.Replica::timeMillis)
+                .min()
+                .orElseThrow();
+        // The lost interval of a restore starts at the second time, and so trusts no single clock.
         return new ArchiveCut(
-                cycle.first.stream()
-                        .mapToLong(LogPage.Replica::timeMillis)
-                        .min()
-                        .orElseThrow(),
-                cycle.commandTimeMillis,
+                cutClock.computeCutMillis(clusterMillis, cycle.commandTimeMillis, MonotonicClock.nanoTime()),
+                Math.min(clusterMillis, cycle.commandTimeMillis),
                 bounds,
                 schemas.listForCut(base));
     }

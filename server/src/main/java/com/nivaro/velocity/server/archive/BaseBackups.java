@@ -66,8 +66,9 @@ final class BaseBackups implements AutoCloseable {
     }
 
     /** Checks all files of the base before it returns, and then some in each {@link #CHECK_INTERVAL}. */
-    void startChecks() {
-        var check = new BaseCheck(target);
+    void startChecks(long claimSequence) {
+        lastSequence = claimSequence;
+        var check = new BaseCheck(target, claimSequence);
         checkBase(check, true);
         Thread started = Thread.ofPlatform().name("archive-base-check").start(() -> {
             try {

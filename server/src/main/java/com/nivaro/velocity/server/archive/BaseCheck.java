@@ -9,11 +9,13 @@ import com.nivaro.velocity.storage.file.DamagedStoreException;
 import java.io.IOException;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that the catalog of a base is intact, and that its files and the objects that continue it exist, without reading
- * them. One thread uses it at a time.
+ * them. It reads the objects of earlier followers once, so that a restart replaces a base whose log is damaged. One thread
+ * uses it at a time.
  */
 final class BaseCheck {
     /** The listing of each is a request to a bucket. */
@@ -22,16 +24,22 @@ final class BaseCheck {
     /** One request lists them. */
     private static final int OBJECTS_PER_CHECK = 1000;
 
+    private static final int READ_OBJECTS_PER_CHECK = 64;
+
     private final BackupTarget target;
     private int nextPartition;
     private long nextSequence;
 
-    BaseCheck(BackupTarget target) {
+    /** The objects before it have not been read. */
+    private long unreadEndSequence;
+
+    BaseCheck(BackupTarget target, long claimSequence) {
+        unreadEndSequence = claimSequence;
         this.target = target;
     }
 
     /**
-     * Checks the next partitions in turn, unless {@code checksAll}, and the next objects up to {@code lastSequence}. Returns
+     * Checks the next partitions and objects up to {@code lastSequence} in turn, or all of them if {@code checksAll}. Returns
      * null unless a file is proven to be lost.
      */
     @Nullable
@@ -48,7 +56,12 @@ final class BaseCheck {
                             .toList(),
                     PARTITIONS_PER_CHECK,
                     index -> target.requireFiles(catalog, index % partitionCount));
-            requireNextObjects(base, lastSequence);
+            do {
+                requireNextObjects(base, lastSequence);
+            } while (checksAll && nextSequence != 0);
+            if (!checksAll) {
+                readEarlierObjects(base);
+            }
             return null;
         } catch (DamagedStoreException damage) {
             return String.valueOf(damage.getMessage());
@@ -56,6 +69,16 @@ final class BaseCheck {
             // That says nothing about the files, and the follower reports a store that it cannot write.
             return null;
         }
+    }
+
+    private void readEarlierObjects(Base base) throws IOException {
+        var log = new ArchiveLog(target.getStore());
+        long firstSequence = Math.max(base.firstSequence(), unreadEndSequence - READ_OBJECTS_PER_CHECK);
+        ParallelTasks.runForEach(
+                LongStream.range(firstSequence, unreadEndSequence).boxed().toList(),
+                PARTITIONS_PER_CHECK,
+                log::readContent);
+        unreadEndSequence = Math.min(firstSequence, unreadEndSequence);
     }
 
     private void requireNextObjects(Base base, long lastSequence) throws IOException {

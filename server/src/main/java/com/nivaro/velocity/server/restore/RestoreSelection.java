@@ -1,6 +1,8 @@
 package com.nivaro.velocity.server.restore;
 
+import com.nivaro.velocity.server.backup.BackupSettings;
 import com.nivaro.velocity.storage.archive.ArchiveClaims;
+import com.nivaro.velocity.storage.archive.ArchiveCut;
 import com.nivaro.velocity.storage.archive.ArchiveHeader;
 import com.nivaro.velocity.storage.archive.ArchiveLog;
 import com.nivaro.velocity.storage.archive.TargetProof;
@@ -124,12 +126,19 @@ public record RestoreSelection(
     private RestorePoint selectBackup(BackupTarget target) throws IOException {
         for (String candidateId : target.selectIds(id).reversed()) {
             BackupCatalog catalog = target.readCatalog(candidateId);
-            if (until == null || !catalog.cutTime().isAfter(until)) {
+            if (until == null || computeLatestCutMillis(catalog) <= until.toEpochMilli()) {
                 return new RestorePoint(catalog, null);
             }
         }
         throw new IOException(
                 "%s holds no backup from until=%s or earlier; see `velocity backup list`".formatted(target, until));
+    }
+
+    /** Disputed cluster time is only a lower bound, so the command's clock can show that the cut was later. */
+    private static long computeLatestCutMillis(BackupCatalog catalog) {
+        long cutMillis = catalog.cutTime().toEpochMilli();
+        long commandMillis = BackupSettings.decode(catalog.settings()).commandTimeMillis();
+        return commandMillis == Long.MAX_VALUE ? cutMillis : ArchiveCut.selectLaterTime(cutMillis, commandMillis);
     }
 
     private RestorePoint selectInArchive(BackupTarget target, ArchiveHeader newest) throws IOException {

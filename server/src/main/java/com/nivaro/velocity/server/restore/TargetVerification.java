@@ -129,11 +129,11 @@ final class TargetVerification {
 
     /** A listing can omit an object that is created meanwhile, so only a read proves that one is missing. */
     private void verifyLog() throws IOException {
-        long erasureSequence = ErasureWatermark.readWatermark(target.getStore()).erasureSequence();
+        long reachedSequence = ErasureWatermark.readWatermark(target.getStore()).lastSequence();
         NavigableSet<Long> sequences = log.listObjects().navigableKeySet();
-        // A copy may end anywhere, but a restore fails without an erasure that it knows of.
-        if (erasureSequence > (sequences.isEmpty() ? 0 : sequences.last())) {
-            cutProblems.add(log.formatLocation(erasureSequence) + " is missing");
+        long nextSequence = sequences.isEmpty() ? 1 : sequences.last() + 1;
+        if (nextSequence <= reachedSequence) {
+            cutProblems.add(log.formatLocation(nextSequence) + " is missing");
         }
         if (sequences.isEmpty()) {
             return;

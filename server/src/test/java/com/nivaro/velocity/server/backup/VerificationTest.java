@@ -12,7 +12,9 @@ import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.restore.RestoreSelection.Fencing;
 import com.nivaro.velocity.server.restore.StoredBackups;
 import com.nivaro.velocity.storage.archive.ArchiveLog;
+import com.nivaro.velocity.storage.archive.ErasureWatermark;
 import com.nivaro.velocity.storage.backup.BackupTarget;
+import com.nivaro.velocity.storage.backup.DirectoryStore;
 import com.nivaro.velocity.storage.backup.ObjectStoreException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -93,6 +95,33 @@ final class VerificationTest {
                         .isTrue();
             }
             assertRefundIsRestored(fixture);
+        }
+    }
+
+    @Test
+    void replacesABaseWhoseLogIsDamagedAfterARestartAndReportsAMissingEnd() throws Exception {
+        try (var fixture = new ArchiveFixture(directory)) {
+            var log = new ArchiveLog(new DirectoryStore(fixture.target));
+            Path damaged;
+            try (var follower = new RunningFollower(fixture.cluster, fixture.target, MAX_LAG)) {
+                follower.waitForCut();
+                damaged = Path.of(log.formatLocation(log.listObjects().lastKey()));
+                follower.waitForCut();
+            }
+            Files.write(damaged, new byte[10]);
+            try (var follower = new RunningFollower(fixture.cluster, fixture.target, MAX_LAG)) {
+                waitUntil("the base is replaced", () -> countBases(follower) == 1);
+                follower.waitForCut();
+                follower.waitForCut();
+            }
+
+            long lastSequence = ErasureWatermark.readWatermark(log.store()).lastSequence();
+            for (long sequence : log.listObjects().tailMap(lastSequence).keySet()) {
+                Files.delete(Path.of(log.formatLocation(sequence)));
+            }
+            assertThat(new StoredBackups(fixture.target).verifyBackups(null).problems())
+                    .containsExactlyInAnyOrder(
+                            damaged + " fails its checksum", log.formatLocation(lastSequence) + " is missing");
         }
     }
 

@@ -9,8 +9,8 @@ import java.util.List;
 /**
  * A consistent state that a base and the log through one object restore.
  *
- * @param timeMillis every write that was acknowledged before this instant of cluster time is in the cut
- * @param commandTimeMillis the wall clock of the archiving machine at that instant
+ * @param timeMillis every write that was acknowledged before this instant is in the cut. It is cluster time, unless that was set back
+ * @param commandTimeMillis the earlier of cluster time and the wall clock of the archiving machine; in release 0.4.0, that clock
  * @param schemas empty if they are those of the base
  */
 public record ArchiveCut(
@@ -18,6 +18,14 @@ public record ArchiveCut(
         long commandTimeMillis,
         List<BackupEntries.Bounds> boundsByPartition,
         List<SchemaSource> schemas) {
+    /** Correct clocks differ by less. */
+    private static final long MAX_CLOCK_DIFFERENCE_MILLIS = 2000;
+
+    /** Returns {@code clusterMillis}, unless {@code localMillis} is later by more than correct clocks differ. */
+    public static long selectLaterTime(long clusterMillis, long localMillis) {
+        return localMillis - clusterMillis > MAX_CLOCK_DIFFERENCE_MILLIS ? localMillis : clusterMillis;
+    }
+
     static ArchiveCut read(ByteReader in) {
         return new ArchiveCut(
                 in.readVarLong(),

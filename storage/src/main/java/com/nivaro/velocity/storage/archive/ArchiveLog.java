@@ -114,13 +114,13 @@ public record ArchiveLog(ObjectStore store) {
             Map<Long, ArchiveHeader> headerByProbe = new ConcurrentHashMap<>();
             ParallelTasks.runForEach(probes, SEARCH_PROBE_COUNT, probe -> {
                 ArchiveHeader header = findIntactHeaderFrom(probe);
-                if (header != null) {
+                if (header != null && findLatestCutMillis(header) <= timeMillis) {
                     headerByProbe.put(probe, header);
                 }
             });
             for (long probe : probes) {
                 ArchiveHeader header = headerByProbe.get(probe);
-                if (header == null || header.latestCut().timeMillis() > timeMillis) {
+                if (header == null) {
                     high = probe - 1;
                     break;
                 }
@@ -233,6 +233,15 @@ public record ArchiveLog(ObjectStore store) {
         long cutSequence = newest.latestCut().sequence();
         ArchiveHeader cut = cutSequence == newest.sequence() ? newest : findIntactHeader(cutSequence);
         return cut == null ? TargetProof.NO_SLOT : new TargetProof(store).findSlot(cut.writerId());
+    }
+
+    /** Release 0.4.0 dated a cut by disputed cluster time, which can be hours back. The follower's own clock then shows that. */
+    private long findLatestCutMillis(ArchiveHeader header) throws IOException {
+        ArchiveHeader.CutReference latest = header.latestCut();
+        ArchiveHeader cutHeader = latest.sequence() == header.sequence() ? header : findIntactHeader(latest.sequence());
+        return cutHeader != null && cutHeader.body() instanceof ArchiveHeader.Entries entries && entries.cut() != null
+                ? ArchiveCut.selectLaterTime(latest.timeMillis(), entries.cut().commandTimeMillis())
+                : latest.timeMillis();
     }
 
     private long findLastSequence() throws IOException {
