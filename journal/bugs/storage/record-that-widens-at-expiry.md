@@ -7,6 +7,6 @@ Reading showed a second form: a record of 63,472 to 65,535 bytes was written to 
 
 **Fix.** Expired rows stay while removing them would lengthen a record beyond 48 KiB. Reads skip them as before. A start accepts a record of any length, and spills what a longer one has beyond that size.
 
-**Test.** `WideSchemaTest.expiryWidensTheCellsOfALargeRecord`.
+**Tests.** `WideSchemaTest.expiryWidensTheCellsOfALargeRecord` and `restoresARecordThatHasNoRoomForAnotherRow`.
 
 **Cost.** Such a record keeps expired rows until its next event spills them, or until removing more of them shortens it.

@@ -8,6 +8,7 @@ import com.nivaro.velocity.processor.aggregate.RecentValues;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.schema.SchemaRevisions;
+import com.nivaro.velocity.processor.window.record.Section;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -19,8 +20,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Valid schemas and events that reach a width or a count of the window store. */
 class WideSchemaTest {
@@ -30,28 +29,18 @@ class WideSchemaTest {
 
     private int eventCount;
 
-    /** With 860 rows, the widened record fitted its block, but not the limit of a snapshot. */
-    @ParameterizedTest
-    @ValueSource(ints = {884, 860})
-    void expiryWidensTheCellsOfALargeRecord(int keptCount) {
-        String fields = join(SUM_COUNT, "f%s: int"::formatted);
-        Schema schema = Schema.parse(
-                formatSchema(
-                        fields,
-                        join(
-                                SUM_COUNT,
-                                "s%1$s: {function: sum, field: f%1$s, window: 1h, resolution: 10ms}"::formatted)),
-                "sums.yaml");
+    @Test
+    void expiryWidensTheCellsOfALargeRecord() {
+        Schema schema = parseSums();
         try (TestReplica replica = createReplica(schema)) {
-            int expiredCount = 1024 - keptCount;
+            int expiredCount = 140;
             long keptSum = 0;
             for (int index = 0; index < 1024; index++) {
                 long amount = index == 0 ? -100 : index == expiredCount ? 200 : 1 - 2 * (index % 2);
                 keptSum += index < expiredCount ? 0 : amount;
-                Map<String, Long> values =
-                        IntStream.range(0, SUM_COUNT).boxed().collect(Collectors.toMap("f%s"::formatted, _ -> amount));
+
                 long time = START_TIME - HOUR + 10_000 + 10L * index + (index < expiredCount ? 0 : 200_000);
-                appendEvent(replica, time, START_TIME, values);
+                appendEvent(replica, time, START_TIME, createSumFields(amount));
             }
             long laterTime = START_TIME + 100_000;
             replica.applyEntry(TestReplica.beginEntry(laterTime), null);
@@ -59,6 +48,36 @@ class WideSchemaTest {
             replica.restartReplica(2);
 
             assertThat(readValues(replica, laterTime)).hasSize(SUM_COUNT).containsOnly(keptSum);
+        }
+    }
+
+    /** Release 0.4.0 could widen a record to almost 64 KiB, and then refused the snapshot that it had written. */
+    @Test
+    void restoresARecordThatHasNoRoomForAnotherRow() {
+        int rowCount = 817;
+        ByteWriter content = new ByteWriter();
+        for (int sectionId = 0; sectionId < SUM_COUNT / Section.MAX_VALUE_CELL_COUNT; sectionId++) {
+            // The base time has 6 bytes, and each of the 8 cells has 2.
+            content.writeInt(sectionId | rowCount << 16).writeLong(START_TIME / 10 - rowCount);
+            content.truncate(content.getSize() - 2);
+            content.writeInt(0x2222_2222);
+            for (int row = 0; row < rowCount; row++) {
+                for (int cell = 0; cell <= Section.MAX_VALUE_CELL_COUNT; cell++) {
+                    content.writeByte((row + 1) & 0xFF).writeByte((row + 1) >> 8);
+                }
+            }
+        }
+        int recordsChunkType = 5;
+        ByteWriter chunk =
+                new ByteWriter().writeByte(recordsChunkType).writeVarLong(0).writeVarLong(0);
+        chunk.writeSizedBytes(Requests.encodeText("card")).writeSizedBytes(content.toByteArray());
+        try (TestReplica replica = createReplica(parseSums())) {
+            replica.getState().replayWindowChunk(chunk.toByteArray());
+            assertThat(readValues(replica, START_TIME)).hasSize(SUM_COUNT).containsOnly((long) rowCount);
+
+            appendEvent(replica, START_TIME + 10, START_TIME, createSumFields(1L << 40));
+
+            assertThat(readValues(replica, START_TIME)).containsOnly(rowCount + (1L << 40));
         }
     }
 
@@ -127,6 +146,20 @@ class WideSchemaTest {
                     .hasSameSizeAs(names)
                     .startsWith(0L);
         }
+    }
+
+    private static Schema parseSums() {
+        return Schema.parse(
+                formatSchema(
+                        join(SUM_COUNT, "f%s: int"::formatted),
+                        join(
+                                SUM_COUNT,
+                                "s%1$s: {function: sum, field: f%1$s, window: 1h, resolution: 10ms}"::formatted)),
+                "sums.yaml");
+    }
+
+    private static Map<String, Long> createSumFields(long amount) {
+        return IntStream.range(0, SUM_COUNT).boxed().collect(Collectors.toMap("f%s"::formatted, _ -> amount));
     }
 
     private static TestReplica createReplica(Schema schema) {
