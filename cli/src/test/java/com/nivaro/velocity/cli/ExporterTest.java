@@ -2,6 +2,7 @@ package com.nivaro.velocity.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.offline.export.ExportColumns;
 import com.nivaro.velocity.offline.export.Exporter;
 import com.nivaro.velocity.offline.export.HistorySource;
@@ -96,6 +97,14 @@ class ExporterTest {
 
         assertThat(exportLogTimes(source)).doesNotContain(1L, 4L).contains(3L, 6L);
         assertThat(messages).hasSize(2).last().asString().contains("the file may have rows of them");
+    }
+
+    @Test
+    @ExpectedToFail(message = "a key of a later erasure")
+    void leavesOutEveryKeyThatIsErasedBeforeItEnds() throws IOException {
+        var source = new Source(true, new long[] {1, 4}, new long[] {2, 5}, new long[] {3, 6});
+
+        assertThat(exportLogTimes(source)).as("a key of a later erasure").doesNotContain(2L, 5L);
     }
 
     private List<Long> exportLogTimes(HistorySource source) throws IOException {

@@ -2,6 +2,7 @@ package com.nivaro.velocity.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.checker.ExpectedToFail;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -114,6 +115,17 @@ class ReplayHistoryTest {
 
         assertThat(replay(export, "").readColumns("_outcome", "card__count_1h"))
                 .containsExactly("approved 0", "approved 1", "approved 2");
+    }
+
+    /** Nothing marks a recorded outcome, so this one looks like the decision of a rule that has changed. */
+    @Test
+    @ExpectedToFail(message = "a recent recorded outcome")
+    void keepsARecordedOutcomeThatTheGuardCanStillCheck() throws IOException {
+        String export = formatEvent("e1", NOW - 30_000, NOW, 5000, APPROVED);
+
+        assertThat(replay(export, "").readColumns("_outcome"))
+                .as("a recent recorded outcome")
+                .containsExactly("approved");
     }
 
     @Test

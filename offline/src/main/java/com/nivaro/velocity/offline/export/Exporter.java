@@ -202,11 +202,14 @@ public final class Exporter {
                     CompletableFuture.supplyAsync(() -> encodeChunk(records), encoders), position, mergeTime));
             writeChunks(cursors.isEmpty() ? 0 : threadCount);
             if (cursors.isEmpty() || (!hasRestartedForErasure && System.nanoTime() - nextCountNanos >= 0)) {
+                long countStartNanos = System.nanoTime();
                 Attempt restart = findErasureRestart(start, cursors);
                 if (restart != null) {
                     return restart;
                 }
-                nextCountNanos = System.nanoTime() + ERASURE_COUNT_INTERVAL_NANOS;
+                // A count takes a request per partition, and gets at most a twentieth of the time.
+                nextCountNanos = countStartNanos
+                        + Math.max(ERASURE_COUNT_INTERVAL_NANOS, 20 * (System.nanoTime() - countStartNanos));
             }
         }
         return new Attempt(position, true);
