@@ -23,6 +23,7 @@ The first draft wanted to compare the partitions' lineages, which would also cov
 A crash is most likely to damage the newest objects, and nearly none of them holds an erasure. With only the rule above, the ordinary restore of such an archive would need the option, and operators would learn to always give it. A deleted end, in turn, would have gone unnoticed.
 
 After each object, the follower therefore writes an `ErasureWatermark`: the number of that object, and of the last one with an erasure. An unreadable object between the two is proven to hold none, and a log that ends before the second has lost one.
+The first version had only those two numbers. An independent test deleted the object with the erasure and restored with `--fence-running`, whose fence took that number and so hid the loss. The watermark now names its writer too.
 A flag in each object's header would not survive the damage that it is for. The watermark costs one request per object, at the same time as the nonce, and a pass over the object's entries.
 
 ## Streams that the backup lacks

@@ -58,7 +58,7 @@ final class LaterErasures {
         NavigableSet<Long> sequences = log.listObjects().navigableKeySet();
         var backups = new BackupErasureSearch(target, catalog, unreadFiles, this::addErasures);
         backups.searchBackups(!sequences.isEmpty());
-        if (watermark.erasureSequence() > (sequences.isEmpty() ? 0 : sequences.last())) {
+        if (watermark.erasureSequence() >= watermark.findFirstLostSequence(log, sequences)) {
             unreadFiles.addProblem(log.formatLocation(watermark.erasureSequence()) + " is missing", true);
         }
         if (!sequences.isEmpty()) {

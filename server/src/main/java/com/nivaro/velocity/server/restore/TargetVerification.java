@@ -129,11 +129,11 @@ final class TargetVerification {
 
     /** A listing can omit an object that is created meanwhile, so only a read proves that one is missing. */
     private void verifyLog() throws IOException {
-        long reachedSequence = ErasureWatermark.readWatermark(target.getStore()).lastSequence();
+        ErasureWatermark watermark = ErasureWatermark.readWatermark(target.getStore());
         NavigableSet<Long> sequences = log.listObjects().navigableKeySet();
-        long nextSequence = sequences.isEmpty() ? 1 : sequences.last() + 1;
-        if (nextSequence <= reachedSequence) {
-            cutProblems.add(log.formatLocation(nextSequence) + " is missing");
+        long lostSequence = watermark.findFirstLostSequence(log, sequences);
+        if (lostSequence != Long.MAX_VALUE) {
+            cutProblems.add(log.formatLocation(lostSequence) + " is missing");
         }
         if (sequences.isEmpty()) {
             return;

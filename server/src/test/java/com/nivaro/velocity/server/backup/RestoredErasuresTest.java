@@ -258,9 +258,12 @@ final class RestoredErasuresTest {
                     log.listObjects().tailMap(watermark.erasureSequence()).keySet()) {
                 Files.delete(Path.of(log.formatLocation(sequence)));
             }
-            assertRefused(fixture.openArchive(until, Fencing.NONE), location + " is missing");
-            assertThat(new StoredBackups(fixture.target).verifyBackups(null).problems())
-                    .containsExactly(location + " is missing");
+            // A fence takes the number of the lost object.
+            for (Fencing fencing : List.of(Fencing.NONE, Fencing.ALWAYS)) {
+                assertRefused(fixture.openArchive(until, fencing), location + " is missing");
+                assertThat(new StoredBackups(fixture.target).verifyBackups(null).problems())
+                        .containsExactly(location + " is missing");
+            }
         }
     }
 
