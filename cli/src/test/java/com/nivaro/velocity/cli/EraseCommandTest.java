@@ -39,7 +39,7 @@ class EraseCommandTest {
                 .contains("erased-event");
         assertThat(runClusterCommand("erase transactions 4111 --permanently --timeout 60s")
                         .getOutput())
-                .contains("status: erased");
+                .contains("status: erased", "key_name: card");
 
         assertThat(runClusterCommand("list transactions 4111 --timeout 60s").getError())
                 .contains("can never be used again");

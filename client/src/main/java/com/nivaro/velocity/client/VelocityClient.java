@@ -158,6 +158,16 @@ public final class VelocityClient implements AutoCloseable {
         return waitForWrite(() -> eraseAsync(stream, key, null));
     }
 
+    /** Like {@link #eraseAsync}, and then finds out whether the key had data, which a mistaken key has not. */
+    public CompletableFuture<ErasureResult> eraseAndDescribeAsync(
+            String stream, String key, @Nullable Duration timeout) {
+        return calls.startCall("erase", timeout, call -> EraseCall.eraseAndDescribeKey(call, stream, key));
+    }
+
+    public ErasureResult eraseAndDescribe(String stream, String key) {
+        return waitForWrite(() -> eraseAndDescribeAsync(stream, key, null));
+    }
+
     /** Reads the state fields of a primary or local key. One that no decision has set has its default. */
     public CompletableFuture<StateResult> readStateAsync(
             String stream, String keyName, String keyValue, ReadOptions options) {

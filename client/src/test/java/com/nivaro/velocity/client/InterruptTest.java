@@ -51,6 +51,7 @@ class InterruptTest extends FakeClusterFixture {
                 "append", () -> client.append(STREAM, FakeCluster.createEvent()),
                 "decide", () -> client.decide(STREAM, DecisionRequest.of("decline", "r1", "4000")),
                 "erase", () -> client.erase(STREAM, "4000"),
+                "eraseAndDescribe", () -> client.eraseAndDescribe(STREAM, "4000"),
                 "confirmDisks", () -> client.confirmDisks(1),
                 "acceptDataLoss", () -> client.acceptDataLoss(1),
                 "acceptRestore", () -> client.acceptRestore(),

@@ -1,8 +1,8 @@
 package com.nivaro.velocity.cli.data;
 
 import com.nivaro.velocity.cli.common.ClientCommand;
+import com.nivaro.velocity.client.ErasureResult;
 import com.nivaro.velocity.client.VelocityClient;
-import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.server.http.ResultJson;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,7 +33,13 @@ public final class EraseCommand extends ClientCommand {
             throw new IllegalArgumentException(
                     "an erasure cannot be undone, and the key can never be used again; confirm that with --permanently");
         }
-        Token token = client.erase(stream, values.createFormat().parseKey("KEY", key));
-        return new Output(ResultJson.toJson(ResultJson.describeErasure(token)));
+        ErasureResult result =
+                client.eraseAndDescribe(stream, values.createFormat().parseKey("KEY", key));
+        if (Boolean.FALSE.equals(result.hadData())) {
+            System.err.printf(
+                    "warning: stream %s had no data for this value of its primary key, %s. A value of another key erases nothing.%n",
+                    stream, result.keyName());
+        }
+        return new Output(ResultJson.toJson(ResultJson.describeErasure(result)));
     }
 }

@@ -5,7 +5,7 @@ import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.request.PreparedErasure;
 import com.nivaro.velocity.processor.request.PreparedWrite;
 import com.nivaro.velocity.processor.state.TombstoneForwarding;
-import com.nivaro.velocity.protocol.upgrade.FeatureRange;
+import com.nivaro.velocity.protocol.upgrade.Feature;
 
 /** Logs the commands of {@link TombstoneForwarding}, during one epoch of an owner. */
 final class TombstoneForwarder {
@@ -57,7 +57,7 @@ final class TombstoneForwarder {
     }
 
     private boolean isActive() {
-        return host.getFeatureGate().isLevelActive(FeatureRange.FOURTH_LEVEL);
+        return host.getFeatureGate().isActive(Feature.FORWARDED_TOMBSTONES);
     }
 
     private void addCommand(int streamId, long nowNanos) {

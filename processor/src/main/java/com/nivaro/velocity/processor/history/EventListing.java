@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** One page of a primary key's events, by falling offset and with their current values. */
 public final class EventListing implements HistoryQuery {
     /** About 0.3 s of a lookup thread. A page that needs more is short. */
-    private static final int MAX_READ_COUNT = 1500;
+    static final int MAX_READ_COUNT = 1500;
 
     /** Bounds the memory of the candidates, whose current values are read at once. */
     private static final int MAX_CANDIDATE_BYTES = MAX_ANSWER_BYTES;

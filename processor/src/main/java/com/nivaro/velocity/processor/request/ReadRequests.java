@@ -53,6 +53,7 @@ public final class ReadRequests {
             case READ_EVENT -> prepareEventRead(body);
             case LIST_EVENTS -> prepareListing(body);
             case READ_HISTORY -> prepareHistoryPage(body);
+            case READ_ERASED_KEY -> prepareErasedKeyRead(body);
             case READ_STATE -> prepareStateRead(body);
             case CHECK_ERASURE -> ErasureCheck.read(validator, components.erasures(), body);
             case READ_BINDING -> prepareBindingRead(body);
@@ -128,6 +129,13 @@ public final class ReadRequests {
         HistoryRequestBody request = HistoryRequestBody.read(body);
         HistoryPageQuery.readHint(request);
         return () -> new HistoryPageQuery(components, request);
+    }
+
+    private PreparedRead prepareErasedKeyRead(ByteReader body) {
+        StreamDefinition stream = validator.readStream(body);
+        int keyOffset = validator.validateOwnKey(body, stream.getPrimaryKey());
+        byte[] key = Arrays.copyOfRange(body.getArray(), keyOffset, body.getOffset());
+        return ErasedKeyRead.create(components, stream.id(), key, body.readCounter());
     }
 
     private PreparedRead prepareStateRead(ByteReader body) {

@@ -48,10 +48,14 @@ public final class PurgeBounds {
         return new RecordPurge(tombstones, settledOffset, releasedOffset);
     }
 
+    /** No purge removes the data of a tombstone before this is true. Log time can be set back. */
+    public static boolean isSettled(Tombstones.Entry entry, long logTime) {
+        return Math.abs(logTime - entry.logTime()) >= SETTLING_MILLIS;
+    }
+
     private void markTombstone(Tombstones tombstones) {
         for (Tombstones.Entry entry : tombstones.listEntries().reversed()) {
-            // Log time can be set back.
-            if (Math.abs(components.progress().getLogTime() - entry.logTime()) >= SETTLING_MILLIS) {
+            if (isSettled(entry, components.progress().getLogTime())) {
                 markedOffset = entry.offset();
                 Arrays.setAll(markedSequences, components.outbox()::getLastSequence);
                 return;

@@ -72,6 +72,14 @@ public enum FrameType {
             120, Kind.READ, Target.KEY, Effect.NONE, Clock.LIMITS_STALENESS, Access.LIST_STREAM, Feature.HISTORY_READS),
     READ_HISTORY(
             121, Kind.READ, Target.PARTITION, Effect.NONE, Clock.IGNORED, Access.EXPORT_STREAM, Feature.HISTORY_READS),
+    READ_ERASED_KEY(
+            142,
+            Kind.READ,
+            Target.KEY,
+            Effect.NONE,
+            Clock.IGNORED,
+            Access.ERASE_IN_STREAM,
+            Feature.FORWARDED_TOMBSTONES),
     READ_STATE(65, Kind.READ, Target.KEY, Effect.NONE, Clock.LIMITS_STALENESS, Access.READ_STREAM),
     CHECK_ERASURE(
             160, Kind.READ, Target.KEY, Effect.NONE, Clock.IGNORED, Access.DECIDE_ON_STREAM, Feature.ERASURE_CHECKS),
@@ -243,7 +251,7 @@ public enum FrameType {
 
     /** Returns whether a replica answers this read from many stored records, which takes far longer than other reads. */
     public boolean readsHistory() {
-        return this == LIST_EVENTS || this == READ_HISTORY;
+        return this == LIST_EVENTS || this == READ_HISTORY || this == READ_ERASED_KEY;
     }
 
     /** Returns whether this is the second step of a decision. */

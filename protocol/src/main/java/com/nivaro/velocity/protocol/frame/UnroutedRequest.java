@@ -72,7 +72,7 @@ public final class UnroutedRequest {
                 copyText(input, body, false);
                 copyKey(input, stream.keys().get(0));
             }
-            case LIST_EVENTS -> {
+            case LIST_EVENTS, READ_ERASED_KEY -> {
                 copyKey(input, stream.keys().get(0));
                 body.writeBytes(input.readBytes(input.getRemaining()));
             }

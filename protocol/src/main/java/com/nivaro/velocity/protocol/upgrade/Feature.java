@@ -54,6 +54,12 @@ public enum Feature {
     /** Manifests have checksums of the records, with which a replica proves a catch-up by records. */
     RECORD_CHECKSUMS(4),
 
+    /** The metadata records the last backup of each target. */
+    BACKUP_SCHEDULES(4),
+
+    /** A partition sends its tombstones to the others as deltas, and tells whether an erased key had data. */
+    FORWARDED_TOMBSTONES(4),
+
     /** A client checks that the primary key of a decision is not erased before it binds the idempotency key. */
     ERASURE_CHECKS(4),
     ;

@@ -14,7 +14,7 @@ import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.frame.BackupStep;
 import com.nivaro.velocity.protocol.frame.BackupTicket;
-import com.nivaro.velocity.protocol.upgrade.FeatureRange;
+import com.nivaro.velocity.protocol.upgrade.Feature;
 import com.nivaro.velocity.server.metadata.FirstLevelMetadata;
 import com.nivaro.velocity.storage.archive.ArchiveLog;
 import com.nivaro.velocity.storage.backup.BackupCatalog;
@@ -241,7 +241,7 @@ public final class BackupRun {
         try {
             var backup = new LastBackup(cutTime.toEpochMilli(), options.maxAge().toMillis());
             client.submitMetadataCommand(
-                    client.getMetadata().featureLevels().isLevelActive(FeatureRange.FOURTH_LEVEL)
+                    client.getMetadata().featureLevels().isActive(Feature.BACKUP_SCHEDULES)
                             ? new MetadataCommand.RecordBackup(backup, formatScheduleName(), startsSchedule)
                             : new MetadataCommand.RecordBackup(backup),
                     false);

@@ -168,7 +168,7 @@ final class ApiHandler {
                         client.readStateAsync(path.get(3), path.get(5), path.get(6), getReadOptions(target, clock)));
             case LIST_EVENTS -> listEvents(path.get(3), target, body, caller, charge, clock);
             case ERASE ->
-                client.eraseAsync(
+                client.eraseAndDescribeAsync(
                                 path.get(3),
                                 StrictJsonReader.parseBody(body, RequestBodies::readErasedKey),
                                 ProcessPauses.shortenTimeout(target.getTimeout(DEFAULT_TIMEOUT_MILLIS), channel))

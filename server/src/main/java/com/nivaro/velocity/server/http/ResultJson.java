@@ -5,6 +5,7 @@ import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.ClusterStatus;
 import com.nivaro.velocity.client.DecisionResult;
 import com.nivaro.velocity.client.ErasedOutcome;
+import com.nivaro.velocity.client.ErasureResult;
 import com.nivaro.velocity.client.EventPage;
 import com.nivaro.velocity.client.EventResult;
 import com.nivaro.velocity.client.KeyFeatures;
@@ -17,16 +18,15 @@ import com.nivaro.velocity.client.StoredEvent;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.Position;
-import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.protocol.VelocityException;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
@@ -49,8 +49,15 @@ public final class ResultJson {
     }
 
     /** Returns the result of an erasure, for {@link #toJson}. */
-    public static Map<String, String> describeErasure(Token token) {
-        return new TreeMap<>(Map.of("status", "erased", "token", token.toString()));
+    public static Map<String, Object> describeErasure(ErasureResult erasure) {
+        Map<String, Object> result = new LinkedHashMap<>();
+        result.put("status", "erased");
+        result.put("key_name", erasure.keyName());
+        if (erasure.hadData() != null) {
+            result.put("had_data", erasure.hadData());
+        }
+        result.put("token", erasure.token().toString());
+        return result;
     }
 
     static void write(Object result, OutputStream output) {

@@ -9,7 +9,7 @@ import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.NodeState;
 import com.nivaro.velocity.protocol.PlannedMove;
 import com.nivaro.velocity.protocol.VelocityException;
-import com.nivaro.velocity.protocol.upgrade.FeatureRange;
+import com.nivaro.velocity.protocol.upgrade.Feature;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -45,7 +45,7 @@ final class MetadataCommands {
             MetadataState state, MetadataCommand.RecordBackup command, Observations observations) {
         long nowMillis = observations.getWallClockMillis();
         MetadataState next = state.withLastBackup(command.backup().mergeRecord(state.lastBackup(), nowMillis));
-        return command.target().isEmpty() || !state.featureLevels().isLevelActive(FeatureRange.FOURTH_LEVEL)
+        return command.target().isEmpty() || !state.featureLevels().isActive(Feature.BACKUP_SCHEDULES)
                 ? next
                 : next.withSection(
                         BackupSchedules.SECTION,

@@ -95,7 +95,7 @@ public final class FrameAuthorizer {
                 if (type == FrameType.BACKUP_STEP) {
                     security.recordBackupCaller(BackupTicket.read(reader), caller);
                 }
-            } else if (access == Access.ERASE_IN_STREAM) {
+            } else if (access == Access.ERASE_IN_STREAM && type.getKind() != FrameType.Kind.READ) {
                 authorizeErasure(type, partition, reader);
             } else if (type == FrameType.REPORT_LOST_POSITION && access.isGrantedBy(combinedRoleMask)) {
                 // It can stop the decisions of the partition.

@@ -625,9 +625,11 @@ components:
       additionalProperties: false
     ErasureAnswer:
       type: object
-      required: [status, token]
+      required: [status, key_name, token]
       properties:
         status: {enum: [erased]}
+        key_name: {type: string, description: "The stream's primary key, as a value of which the key was erased."}
+        had_data: {type: boolean, description: "Whether the key had a stored event, state or an aggregate. Absent if that is not known, as for a key that was erased earlier."}
         token: {type: string, description: "As `min_position`, it makes a bounded-stale read reflect the erasure."}
       additionalProperties: false
     ListRequest:

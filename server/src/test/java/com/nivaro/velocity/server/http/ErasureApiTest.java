@@ -38,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** Erases through the Java client and HTTP, on three real nodes. */
 @Tag("extended")
@@ -214,6 +215,36 @@ class ErasureApiTest {
     }
 
     @Test
+    void namesTheKindOfKeyAndSaysWhetherItHadData() throws IOException {
+        cluster.startAllNodes();
+        try (VelocityClient client = connectClient(ADMIN_SECRET);
+                VelocityClient eraser = connectClient(ERASER_SECRET)) {
+            long twoHoursAgo = System.currentTimeMillis() - 7_200_000;
+            for (int attempt = 0; attempt < 100; attempt++) {
+                // Only the history has the old events, in memory or after a checkpoint.
+                List<String> cards = List.of("recent-" + attempt, "stored-" + attempt, "old-" + attempt);
+                client.append(STREAM, createCharge(cards.get(0), "m1"));
+                client.append(STREAM, createOldCharge(cards.get(1), twoHoursAgo));
+                client.checkpoint();
+                client.append(STREAM, createOldCharge(cards.get(2), twoHoursAgo));
+                List<Boolean> answers = new ArrayList<>();
+                cards.forEach(card ->
+                        answers.add(eraser.eraseAndDescribe(STREAM, card).hadData()));
+                JsonNode absent = postErasure(ERASER_SECRET, "{'key':'absent-" + attempt + "'}")
+                        .requireOk();
+                assertThat(absent.get("key_name").asString()).isEqualTo("card");
+                answers.add(absent.has("had_data") ? absent.get("had_data").asBoolean() : null);
+                // A stall leaves an answer unknown.
+                if (!answers.contains(null)) {
+                    assertThat(answers).containsExactly(true, true, true, false);
+                    return;
+                }
+            }
+            throw new AssertionError("no attempt has got all answers");
+        }
+    }
+
+    @Test
     void isRefusedBeforeItsFeatureLevel() throws IOException {
         InProcessCluster.NODE_IDS.forEach(nodeId -> cluster.setSupportedLevels(nodeId, new FeatureRange(2, 2)));
         cluster.startAllNodes();
@@ -294,6 +325,14 @@ class ErasureApiTest {
                 .with("merchant", merchant)
                 .with("amount", 5)
                 .withDecision("authorize");
+    }
+
+    private static Event createOldCharge(String card, long timeMillis) {
+        return Event.withId("old")
+                .with("card", card)
+                .with("merchant", "m1")
+                .with("amount", 5)
+                .withTime(timeMillis);
     }
 
     private static DecisionRequest createRefund(String card) {

@@ -1,6 +1,5 @@
 package com.nivaro.velocity.storage.archive;
 
-import java.util.NavigableSet;
 import com.nivaro.velocity.processor.BackupEntries;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.Tombstone;
@@ -14,6 +13,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.NavigableSet;
 
 /**
  * States that the writer with {@code claimSequence} has reached {@code lastSequence}, and that its objects after {@code
@@ -33,7 +33,9 @@ public record ErasureWatermark(long claimSequence, long erasureSequence, long la
             var content = new ByteWriter();
             ChunkFile.readChunks(new ByteArrayInputStream(stored), stored.length, NAME, content::writeBytes);
             var in = new ByteReader(content.toByteArray());
-            return in.readByte() == FORMAT_VERSION ? new ErasureWatermark(in.readVarLong(), in.readVarLong(), in.readVarLong()) : NONE;
+            return in.readByte() == FORMAT_VERSION
+                    ? new ErasureWatermark(in.readVarLong(), in.readVarLong(), in.readVarLong())
+                    : NONE;
         } catch (NoSuchFileException | DamagedStoreException | MalformedDataException _) {
             return NONE;
         }
@@ -49,7 +51,8 @@ public record ErasureWatermark(long claimSequence, long erasureSequence, long la
      */
     public long findFirstLostSequence(ArchiveLog log, NavigableSet<Long> sequences) throws IOException {
         long firstLostSequence = sequences.isEmpty() ? 1 : sequences.last() + 1;
-        for (long sequence : sequences.subSet(claimSequence, false, lastSequence, true).descendingSet()) {
+        for (long sequence :
+                sequences.subSet(claimSequence, false, lastSequence, true).descendingSet()) {
             try {
                 if (log.readHeader(sequence).claimSequence() == claimSequence) {
                     break;
@@ -71,7 +74,8 @@ public record ErasureWatermark(long claimSequence, long erasureSequence, long la
                 header.sequence());
         byte[] content = new ByteWriter()
                 .writeByte(FORMAT_VERSION)
-                .writeVarLong(next.claimSequence).writeVarLong(next.erasureSequence)
+                .writeVarLong(next.claimSequence)
+                .writeVarLong(next.erasureSequence)
                 .writeVarLong(next.lastSequence)
                 .toByteArray();
         store.writeObject(NAME, output -> ChunkFile.writeChunks(output, List.of(content)));
