@@ -37,7 +37,7 @@ An update and a key state have no position. These ideas were dropped on paper:
 - **Any later outcome** shows the state after it, but a decline by an incomplete owner shows the stale state, and would spread it.
 
 So the **last approved decision that updates the key** decides: its outcome has an offset and the values after it. If it follows the peer's checkpoint, the own value is newer. Otherwise the value that
-equals the outcome's wins. If neither does, or that outcome has expired, the key is reported. A value is appended only if no checkpoint has changed it meanwhile.
+equals the outcome's wins. If neither does, or a later outcome [may have expired](../bugs/replication/outdated-state-after-a-late-guard.md), the key is reported. A value is appended only if no checkpoint has changed it meanwhile.
 Missing outcomes are inserted by rewriting the partition's permanent segments, because an export reads them in the order of the log.
 
 ## A copy of files
@@ -65,7 +65,7 @@ A finding is logged and stops the partition's decisions like a restore, so `rest
 ## Before the upgrade is finalized
 
 The repair writes only ordinary records, so it runs as soon as a peer's handshake shows the new build, and a rollback stays possible. Waiting for `upgrade finalize` would have left double refunds possible for days.
-Below level 4 nothing can be logged or stored, so each start repeats the work, and a finding stops decisions only where the owner has made it.
+Below level 4 nothing can be logged, so each start repeats the work, and a finding stops decisions only where the owner has made it. A file keeps the finding, which release 0.4.0 deletes.
 
 ## Limits
 
@@ -78,3 +78,11 @@ Below level 4 nothing can be logged or stored, so each start repeats the work, a
 
 Real nodes of 0.4.0 with 24 partitions, of which one had missed two purges, answered up to 689 lookups of acknowledged refunds with 404. After a rolling upgrade that node had added 2,022 records within 30 s of the first restart,
 and its peers none. Before the finalization every lookup was right, and no retry was approved again.
+
+| What 0.4.0 had done | After the upgrade |
+|---|---|
+| One node lacked 419 updates | It added 419 records, and no second refund was approved |
+| One node lacked outcomes, and approved 182 retries again | All three replicas reported 182 idempotency keys in five partitions |
+| One node lacked updates, and approved 149 second refunds | It reported the 298 approvals of those charges, and added the 145 other updates |
+
+The time of a comparison was not measured on a large store.

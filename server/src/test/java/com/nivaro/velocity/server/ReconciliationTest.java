@@ -11,10 +11,13 @@ import com.nivaro.velocity.client.DecisionRequest;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.processor.format.FeedRecord;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataCommand;
+import com.nivaro.velocity.protocol.SchemaRisk;
+import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
@@ -27,6 +30,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
@@ -34,6 +38,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas of one partition lack records that a release with feature level 3 has lost in a catch-up, and are then upgraded. */
 @Tag("extended")
@@ -45,13 +51,14 @@ final class ReconciliationTest {
               accounts:
                 fields: {account: string, card: string, amount: int}
                 primary_key: account
+                retention: 30d
                 local_keys: {card: [account, card]}
                 state:
                   limit: {type: int, default: 0}
                   spent: {type: int, default: 0, key: card}
                 aggregates:
                   account:
-                    count_5m: {function: count, window: 5m}
+                    max_5m: {function: max, field: amount, window: 5m}
                 decisions:
                   set_limit:
                     target: key
@@ -155,6 +162,34 @@ final class ReconciliationTest {
     }
 
     @Test
+    void keepsTheStateOfAGuardedAppendThatHasExpiredSinceItsFormerStore() throws IOException {
+        List<Version> formerVersions = versions;
+        Path formerStore = directory.resolve("former-store");
+        getRecords(3).copyStore(formerStore);
+        cluster.startAllNodes();
+        try (VelocityClient client = cluster.connectClient()) {
+            updateAccount(client, 0, 3);
+            waitUntil("node 3 is current", () -> client.getStatus().isHealthy());
+            client.checkpoint();
+        }
+        cluster.stopAllNodes();
+        // The events were late, so expiry has removed them before the earlier ones.
+        removeFromAllReplicas(getRecords(1).listVersions().stream()
+                .filter(version -> !formerVersions.contains(version) && isOfGuardedAppend(version))
+                .toList());
+        versions = getRecords(1).listVersions();
+        getRecords(3).addSupersededStore(formerStore);
+
+        upgradeNodes();
+        try (VelocityClient client = cluster.connectClient()) {
+            waitForReconciliation(client);
+            assertThat(client.getStatus().problems()).noneMatch(problem -> problem.contains("loss of records"));
+        }
+
+        assertAllReplicasComplete();
+    }
+
+    @Test
     void stopsDecisionsUntilTheSecondOutcomeOfAnIdempotencyKeyIsAccepted() throws IOException {
         List<Version> lost = selectVersions(version -> isOutcomeOf("refund-3", version));
         decideOnIncompleteReplicas(lost, createRefund("refund-3", 3, 60));
@@ -184,6 +219,73 @@ final class ReconciliationTest {
         try (VelocityClient client = cluster.connectClient()) {
             acceptLoss(client, "approvals of events that lack an update: 2");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsSuchARefundAfterCopiesHaveReplacedTheIncompleteReplicas(boolean isAuditedBefore) throws IOException {
+        Version update = selectVersions(ReconciliationTest::isUpdate).get(3);
+        decideOnIncompleteReplicas(List.of(update), createRefund("second", 3, 60));
+        // Only node 2 then has the evidence.
+        getRecords(1).replaceVersions(getRecords(3).listVersions());
+        if (isAuditedBefore) {
+            upgradeNodes();
+            try (VelocityClient client = cluster.connectClient()) {
+                waitForReconciliation(client);
+            }
+            cluster.stopAllNodes();
+            getRecords(2).replaceVersions(getRecords(3).listVersions());
+        } else {
+            getRecords(2).deleteIndexFiles();
+        }
+
+        upgradeNodes();
+        try (VelocityClient client = cluster.connectClient()) {
+            acceptLoss(client, "approvals of events that lack an update: 2");
+        }
+    }
+
+    @Test
+    void reportsNoKeyStateThatADecisionHasUpdatedUnderAnEarlierSchema() throws IOException {
+        String schema = Files.readString(directory.resolve("schema.yaml"));
+        String freeze =
+                "      freeze: {target: key, require: [{condition: \"state.limit >= 0\", reason: negative}]%s}\n      spend:";
+        cluster.startAllNodes();
+        try (VelocityClient client = cluster.connectClient()) {
+            applySchema(client, 1, schema.replace("      spend:", freeze.formatted(", update: {limit: \"0\"}")));
+            client.decide(ACCOUNTS, DecisionRequest.of("freeze", "freeze", "account-0"));
+            applySchema(client, 2, schema.replace("      spend:", freeze.formatted("")));
+            client.checkpoint();
+        }
+        cluster.stopAllNodes();
+
+        assertUpgradeFindsNothing();
+    }
+
+    @Test
+    void reportsNoApprovalFromBeforeItsDecisionHadAnUpdate() throws IOException {
+        String schema = Files.readString(directory.resolve("schema.yaml"));
+        String review =
+                "      review: {target: event, require: [{condition: \"event.amount > 0\", reason: empty}]%s}\n      cancel_refund:";
+        cluster.startAllNodes();
+        try (VelocityClient client = cluster.connectClient()) {
+            applySchema(client, 1, schema.replace("      cancel_refund:", review.formatted("")));
+            for (int number = 0; number < 2; number++) {
+                client.decide(
+                        STREAM,
+                        DecisionRequest.of("review", "review-" + number, "card-" + number)
+                                .withEventId("charge"));
+            }
+            client.decide(STREAM, createRefund("second", 1, 10));
+            applySchema(
+                    client,
+                    2,
+                    schema.replace("      cancel_refund:", review.formatted(", update: {refunded: \"event.amount\"}")));
+            client.checkpoint();
+        }
+        cluster.stopAllNodes();
+
+        assertUpgradeFindsNothing();
     }
 
     @Test
@@ -248,6 +350,20 @@ final class ReconciliationTest {
         }
     }
 
+    private void assertUpgradeFindsNothing() throws IOException {
+        upgradeNodes();
+        try (VelocityClient client = cluster.connectClient()) {
+            waitForReconciliation(client);
+            finalizeUpgrade(client);
+            waitUntil(
+                    "all findings are logged",
+                    () -> NODE_IDS.stream()
+                            .allMatch(nodeId -> getRecords(nodeId).isProven()));
+
+            assertThat(refusesDecisions(client)).isFalse();
+        }
+    }
+
     private void removeFromAllReplicas(List<Version> lostVersions) throws IOException {
         for (int nodeId : NODE_IDS) {
             getRecords(nodeId).removeVersions(lostVersions);
@@ -293,6 +409,16 @@ final class ReconciliationTest {
         assertThat(client.decide(STREAM, createRefund("later", 7, 1)).approved())
                 .isTrue();
         waitUntil("the cluster is healthy", () -> client.getStatus().isHealthy());
+    }
+
+    private static void applySchema(VelocityClient client, int baseVersion, String text) {
+        client.submitMetadataCommand(
+                new MetadataCommand.ApplySchema(
+                        baseVersion, "s.yaml", new SchemaSource(text, false), Set.of(SchemaRisk.values())),
+                false);
+        waitUntil(
+                "the partition has the version",
+                () -> client.getSchemaProgress().getFirst().version() > baseVersion);
     }
 
     private void upgradeNodes() throws IOException {
@@ -394,6 +520,12 @@ final class ReconciliationTest {
                         .equals(idempotencyKey);
     }
 
+    private static boolean isOfGuardedAppend(Version version) {
+        byte[] key = version.decodeKey();
+        return RecordKeys.isEventKey(key)
+                || (RecordKeys.isFeedKey(key) && FeedRecord.isOfAppend(version.decodeValue()));
+    }
+
     private static boolean isUpdate(Version version) {
         return RecordKeys.isEventKey(version.decodeKey()) && !version.isFirstVersion();
     }
@@ -415,6 +547,7 @@ final class ReconciliationTest {
                             .with("account", account)
                             .with("card", "card-" + card)
                             .with("amount", card == 0 ? 10 : 5)
+                            .withTime(System.currentTimeMillis())
                             .withDecision("spend"));
         }
     }

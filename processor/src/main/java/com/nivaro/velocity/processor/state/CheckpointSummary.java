@@ -63,6 +63,11 @@ public record CheckpointSummary(
         return older.offset <= offset && lineage.continuesFrom(older.lineage, older.offset);
     }
 
+    /** Returns whether an outcome can be of a decision that then updated other fields than it does now. */
+    public boolean hasChangedSchema() {
+        return schema.getVersion() > 1;
+    }
+
     public boolean hasSameDecisions(CheckpointSummary other) {
         return schema.getVersion() == other.schema.getVersion() && schema.isPending() == other.schema.isPending();
     }

@@ -61,9 +61,14 @@ public record StoredRecords(Path stateDirectory) {
 
     /** Writes the files again without {@code lostVersions}, as a catch-up of release 0.4.0 could leave them. The node must be stopped. */
     public void removeVersions(List<Version> lostVersions) throws IOException {
-        Manifest manifest = readManifest();
         List<Version> kept = new ArrayList<>(listVersions());
         kept.removeAll(lostVersions);
+        replaceVersions(kept);
+    }
+
+    /** Writes the files again with only {@code kept}. The node must be stopped. */
+    public void replaceVersions(List<Version> kept) throws IOException {
+        Manifest manifest = readManifest();
         for (String name : manifest.history().listFiles().keySet()) {
             Files.delete(getStore().resolve(name));
         }
@@ -91,6 +96,22 @@ public record StoredRecords(Path stateDirectory) {
         for (String name : readManifest().history().index().listFiles().keySet()) {
             Files.delete(getStore().resolve(name));
         }
+    }
+
+    /** Copies the manifest and the files of the store to the new directory {@code target}. */
+    public void copyStore(Path target) throws IOException {
+        Files.createDirectory(target);
+        for (String name : readManifest().listFiles().keySet()) {
+            Files.copy(getStore().resolve(name), target.resolve(name));
+        }
+        readManifest().writeTo(target, UNLIMITED);
+    }
+
+    /** Makes the result of {@link #copyStore} a store that a copy has replaced. */
+    public void addSupersededStore(Path source) throws IOException {
+        Files.move(
+                source,
+                new PartitionPaths(getRoot()).getSuperseded(readManifest().storeNumber() - 1));
     }
 
     public List<Path> listSupersededStores() throws IOException {

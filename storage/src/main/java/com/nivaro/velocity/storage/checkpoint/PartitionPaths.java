@@ -19,6 +19,7 @@ public record PartitionPaths(Path root) {
     private static final String DAMAGE_MARKER_NAME = "damaged";
     private static final String OUTGOING_PREFIX = "outgoing-";
     private static final String SUPERSEDED_PREFIX = "superseded-";
+    private static final String FINDINGS_NAME = "record-losses";
     private static final String PURGE_MARKER_NAME = "purged";
 
     public Path getStore(long storeNumber) {
@@ -60,6 +61,10 @@ public record PartitionPaths(Path root) {
         return root.resolve(DAMAGE_MARKER_NAME);
     }
 
+    Path getFindings() {
+        return root.resolve(FINDINGS_NAME);
+    }
+
     Path getPurgeMarker() {
         return root.resolve(PURGE_MARKER_NAME);
     }
@@ -95,6 +100,7 @@ public record PartitionPaths(Path root) {
                 INCOMING_NAME,
                 CATCH_UP_NAME,
                 DAMAGE_MARKER_NAME,
+                FINDINGS_NAME,
                 PURGE_MARKER_NAME));
         Arrays.stream(ReplicaFlag.values()).map(ReplicaFlagFiles::getFileName).forEach(retainedNames::add);
         listSuperseded().stream()

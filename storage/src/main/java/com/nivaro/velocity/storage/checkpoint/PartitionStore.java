@@ -48,13 +48,15 @@ public final class PartitionStore implements CheckpointContent, AutoCloseable {
                     .migrateOwnStore(partition, paths, context.options())
                     .writeTo(paths.root(), writePacer);
         }
+        var findings = new UnloggedFindings(paths.getFindings(), writePacer);
         damageRecord = new DamageRecord(partition, paths);
         files = new CommittedFiles(partition, paths, context, damageRecord);
         snapshots = new StoreSnapshots(paths, context, files);
         verifier = new StoreVerifier(paths, files, snapshots, damageRecord);
         transfers = new StoreTransfers(paths, context, files, damageRecord, snapshots, verifier);
         purge = new StorePurge(partition, paths, context, files);
-        reconciliation = new StoreReconciliation(files, snapshots, transfers, new SupersededStores(paths, context));
+        reconciliation =
+                new StoreReconciliation(files, snapshots, transfers, new SupersededStores(paths, context), findings);
         damageRecord.verifyMarker(verifier::verifyChecksums);
     }
 

@@ -17,8 +17,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,12 +76,17 @@ public final class StoreReconciliation {
     private final StoreSnapshots snapshots;
     private final StoreTransfers transfers;
     private final SupersededStores superseded;
-    private final AtomicReference<@Nullable String> finding = new AtomicReference<>();
+    private final UnloggedFindings findings;
     private volatile @Nullable Progress progress;
     private volatile long emptiedStoreNumber;
 
     StoreReconciliation(
-            CommittedFiles files, StoreSnapshots snapshots, StoreTransfers transfers, SupersededStores superseded) {
+            CommittedFiles files,
+            StoreSnapshots snapshots,
+            StoreTransfers transfers,
+            SupersededStores superseded,
+            UnloggedFindings findings) {
+        this.findings = findings;
         partition = files.getManifest().partition();
         this.files = files;
         this.snapshots = snapshots;
@@ -100,12 +105,12 @@ public final class StoreReconciliation {
 
     /** Describes what the audit has found and no replica can repair, until {@link #confirmFinding}. */
     public @Nullable String getFinding() {
-        return finding.get();
+        return findings.findFirst();
     }
 
     /** Call it once the partition's log has {@code loggedFinding}. The store counts as complete only afterwards. */
     public void confirmFinding(String loggedFinding) {
-        finding.updateAndGet(current -> loggedFinding.equals(current) ? null : current);
+        findings.removeFinding(loggedFinding);
     }
 
     /**
@@ -115,28 +120,32 @@ public final class StoreReconciliation {
      */
     public void advanceReconciliation(CheckpointSummary.Reader reader, Peers peers, boolean canStoreResult, Pacer pacer)
             throws IOException {
+        findings.storeChanges();
         Manifest manifest = files.getManifest();
         if (manifest.checkpoint() == null || (isProven(manifest) && emptiedStoreNumber == manifest.storeNumber())) {
             return;
         }
+        var store = new RunningStore(files, snapshots, manifest.storeNumber(), reader, pacer);
         if (isProven(manifest)) {
-            discardSuperseded(manifest);
+            for (Path directory : listSuperseded(manifest.storeNumber())) {
+                releaseSuperseded(directory, store, null);
+            }
+            emptiedStoreNumber = manifest.storeNumber();
             return;
         }
         Progress current = progress;
         if (current == null || current.storeNumber != manifest.storeNumber()) {
-            var store = new RunningStore(files, snapshots, manifest.storeNumber(), reader, pacer);
             current = new Progress(manifest, new SourceMerger(store, transfers, peers));
             progress = current;
         }
         try {
-            if (!current.isAudited && tryMergeSources(current, peers, pacer)) {
+            if (!current.isAudited && tryMergeSources(current, peers)) {
                 auditOutcomes(current);
             }
         } catch (MalformedDataException cause) {
             throw new IOException("malformed records: " + cause.getMessage(), cause);
         }
-        if (current.isAudited && canStoreResult && finding.get() == null) {
+        if (current.isAudited && canStoreResult && findings.findFirst() == null) {
             current.merger.getStore().markProven();
         }
     }
@@ -152,18 +161,10 @@ public final class StoreReconciliation {
                 .toList();
     }
 
-    private void discardSuperseded(Manifest manifest) throws IOException {
-        for (Path directory : listSuperseded(manifest.storeNumber())) {
-            superseded.discardStore(directory);
-        }
-        emptiedStoreNumber = manifest.storeNumber();
-    }
-
     /** Returns false while a source is left. One that is proven has the records of all others. */
-    private boolean tryMergeSources(Progress current, Peers peers, Pacer pacer) throws IOException {
+    private boolean tryMergeSources(Progress current, Peers peers) throws IOException {
         for (Path directory : listSuperseded(current.storeNumber)) {
-            mergeSuperseded(current, directory, pacer);
-            superseded.discardStore(directory);
+            releaseSuperseded(directory, current.merger.getStore(), current.merger);
         }
         if (!current.merger.getStore().readSummary().mayFollowCatchUpByRecords()) {
             return true;
@@ -200,22 +201,36 @@ public final class StoreReconciliation {
         }
     }
 
-    private void mergeSuperseded(Progress current, Path directory, Pacer pacer) throws IOException {
+    /** Audits a store that a copy has replaced, merges it unless {@code merger} is null, and discards it. */
+    private void releaseSuperseded(Path directory, RunningStore store, @Nullable SourceMerger merger)
+            throws IOException {
         Manifest manifest;
         try {
             manifest = Manifest.readFrom(directory, partition);
         } catch (DamagedStoreException damage) {
             LOGGER.warn("Partition {} cannot use the records in {}: {}", partition, directory, damage.getMessage());
+            superseded.discardStore(directory);
             return;
         }
-        // It can be older than what the copy lacks, so it never ends the reconciliation.
-        var _ = current.merger.mergeSource("its former store", (query, visitor) -> {
-            try (var records = new SnapshotRecords(directory, manifest.history().segments(), pacer)) {
-                records.tolerateDamage();
-                query.selectRecords(records, visitor);
-                return RecordExchange.Origin.create(manifest, !records.hasSkippedDamage());
+        try (var records = new SnapshotRecords(directory, manifest.history().segments(), store.pacer())) {
+            records.tolerateDamage();
+            CheckpointSummary summary = store.reader()
+                    .readSummary(Objects.requireNonNull(manifest.checkpoint()).metadata());
+            if (!isProven(manifest) && store.readSummary().continuesFrom(summary)) {
+                OutcomeAudit.Findings found = new OutcomeAudit(store, records, summary, true).runAudit();
+                if (!records.hasSkippedDamage()) {
+                    reportFinding(describeFindings(found));
+                }
             }
-        });
+            if (merger != null) {
+                // It can be older than what the copy lacks, so it never ends the reconciliation.
+                var _ = merger.mergeSource("its former store", (query, visitor) -> {
+                    query.selectRecords(records, visitor);
+                    return RecordExchange.Origin.create(manifest, !records.hasSkippedDamage());
+                });
+            }
+        }
+        superseded.discardStore(directory);
     }
 
     private void auditOutcomes(Progress current) throws IOException {
@@ -223,20 +238,24 @@ public final class StoreReconciliation {
         List<String> parts = new ArrayList<>();
         store.readSnapshot((records, summary) -> {
             if (summary.mayFollowCatchUpByRecords()) {
-                describeFindings(new OutcomeAudit(store, records, summary).runAudit(), parts);
+                parts.addAll(describeFindings(new OutcomeAudit(store, records, summary, false).runAudit()));
                 describeKeyState(new KeyStateAudit(records, summary).listKeysWithoutUpdate(), parts);
             }
         });
         if (current.merger.getUnorderedStateCount() > 0) {
             parts.add("the replicas differ in the state of keys: " + current.merger.getUnorderedStateCount());
         }
-        if (!parts.isEmpty()) {
-            finding.set(String.join(", ", parts));
-            LOGGER.error(
-                    "Partition {} has lost records in a way that no replica can repair: {}", partition, finding.get());
-        }
+        reportFinding(parts);
         LOGGER.info("Partition {} has compared its records with those of the other replicas", partition);
         current.isAudited = true;
+    }
+
+    private void reportFinding(List<String> parts) throws IOException {
+        if (!parts.isEmpty()) {
+            String finding = String.join(", ", parts);
+            LOGGER.error("Partition {} has lost records in a way that no replica can repair: {}", partition, finding);
+            findings.addFinding(finding);
+        }
     }
 
     private void describeKeyState(Set<String> idempotencyKeys, List<String> parts) {
@@ -247,25 +266,27 @@ public final class StoreReconciliation {
         }
     }
 
-    private void describeFindings(OutcomeAudit.Findings findings, List<String> parts) {
-        findings.repeatedKeys()
+    private List<String> describeFindings(OutcomeAudit.Findings found) {
+        List<String> parts = new ArrayList<>();
+        found.repeatedKeys()
                 .forEach(key ->
                         LOGGER.error("Partition {} has decided twice on the idempotency key {}", partition, key));
-        findings.keysWithoutUpdate()
+        found.keysWithoutUpdate()
                 .forEach(key -> LOGGER.error(
                         "Partition {} lacks an update of the event that was approved with the idempotency key {}",
                         partition,
                         key));
-        if (!findings.repeatedKeys().isEmpty()) {
+        if (!found.repeatedKeys().isEmpty()) {
             parts.add("idempotency keys that were decided twice: "
-                    + findings.repeatedKeys().size());
+                    + found.repeatedKeys().size());
         }
-        if (findings.missingOutcomeCount() > 0) {
-            parts.add("outcomes that no replica has: " + findings.missingOutcomeCount());
+        if (found.missingOutcomeCount() > 0) {
+            parts.add("outcomes that no replica has: " + found.missingOutcomeCount());
         }
-        if (!findings.keysWithoutUpdate().isEmpty()) {
+        if (!found.keysWithoutUpdate().isEmpty()) {
             parts.add("approvals of events that lack an update: "
-                    + findings.keysWithoutUpdate().size());
+                    + found.keysWithoutUpdate().size());
         }
+        return parts;
     }
 }

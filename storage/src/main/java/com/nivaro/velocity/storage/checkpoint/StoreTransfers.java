@@ -210,11 +210,12 @@ public final class StoreTransfers {
                 && !(isDoubtful && request.substituteEpoch().isPresent());
     }
 
-    /** Returns whether the present store may have records that the copy lacks. Those of a diverged replica are no repair. */
+    /** Returns whether the present store may have records that the copy lacks, or the only evidence of a wrong decision. Those of a diverged replica are no repair. */
     private boolean mayHaveLastRecords(Manifest previous, Manifest next) {
         Set<ReplicaFlag> flags = new ReplicaFlagFiles(paths.root()).readFlags();
         return previous.checkpoint() != null
-                && next.history().segments().completeness() != Completeness.PROVEN
+                && Stream.of(previous, next)
+                        .anyMatch(manifest -> manifest.history().segments().completeness() != Completeness.PROVEN)
                 && !flags.contains(ReplicaFlag.OUTVOTED)
                 && !flags.contains(ReplicaFlag.DISPUTED);
     }

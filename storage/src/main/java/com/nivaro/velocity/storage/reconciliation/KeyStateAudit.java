@@ -24,7 +24,7 @@ import java.util.TreeSet;
 
 /**
  * Searches a snapshot for key state that lacks the update of its last decision. It checks the fields that only decisions on a key update, because
- * only their outcomes are permanent and name the key.
+ * only their outcomes are permanent and name the key. After a change of the schema, any later approval of the primary key may have updated them.
  */
 public final class KeyStateAudit {
     /** A decision on a key has three permanent records, and takes about 400 bytes of heap here. */
@@ -42,7 +42,9 @@ public final class KeyStateAudit {
         this.records = records;
         this.summary = summary;
         for (CheckpointSummary.Stream stream : summary.streams()) {
-            Set<Integer> fieldIds = listCheckedFieldIds(stream.definition());
+            Set<Integer> fieldIds = summary.hasChangedSchema() && !stream.keepsAllOutcomes()
+                    ? Set.of()
+                    : listCheckedFieldIds(stream.definition());
             if (!fieldIds.isEmpty()) {
                 checkedFieldIdsByStream.put(stream.definition().id(), fieldIds);
             }
@@ -91,6 +93,7 @@ public final class KeyStateAudit {
 
     private Map<ByteBuffer, Update> findLastUpdates(long pass, long passCount) throws IOException {
         Map<ByteBuffer, Update> updatesByKey = new HashMap<>();
+        Map<ByteBuffer, Long> lastOffsetsByPrimaryKey = new HashMap<>();
         records.scanRecords(SegmentKind.PERMANENT, (key, value) -> {
             if (!RecordKeys.isOutcomeKey(key) || summary.tombstones().hidesOutcome(value)) {
                 return;
@@ -102,8 +105,17 @@ public final class KeyStateAudit {
                     && Integer.toUnsignedLong(Hashes.computeCrc32c(primaryKey, primaryKey.length)) % passCount
                             == pass) {
                 addUpdates(outcome, body, updatesByKey);
+                if (summary.hasChangedSchema()) {
+                    lastOffsetsByPrimaryKey.merge(
+                            ByteBuffer.wrap(primaryKey), outcome.position().offset(), Math::max);
+                }
             }
         });
+        updatesByKey
+                .entrySet()
+                .removeIf(entry -> entry.getValue().outcome.position().offset()
+                        < lastOffsetsByPrimaryKey.getOrDefault(
+                                StoredValues.createPrimaryStateKey(LastWriters.getBytes(entry.getKey())), 0L));
         return updatesByKey;
     }
 

@@ -11,7 +11,6 @@ import com.nivaro.velocity.processor.format.LocalKeys;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.state.CheckpointSummary;
-import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.frame.EncodedOutcome;
 import com.nivaro.velocity.storage.history.segment.Segment;
@@ -22,6 +21,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,19 +36,26 @@ final class LastWriters {
     }
 
     /** {@code fields} is null if the decision has updated some local key of the primary key, and its outcome does not say which. */
-    private record Writer(long offset, long time, byte @Nullable [] fields) {}
+    private record Writer(long offset, byte @Nullable [] fields) {}
 
+    private final SnapshotRecords records;
     private final CheckpointSummary own;
     private final CheckpointSummary source;
     private final Set<ByteBuffer> disputedKeys;
     private final Set<ByteBuffer> primaryStateKeys = new HashSet<>();
     private final Map<ByteBuffer, Writer> writersByKey = new HashMap<>();
     private final Map<ByteBuffer, Writer> localWritersByPrimaryKey = new HashMap<>();
+
+    /** For events and the state of primary keys, also of decisions that do not update them under the present schema. */
+    private final Map<ByteBuffer, Writer> lastApprovalsByKey = new HashMap<>();
+
+    private final Map<Integer, Boolean> hasRecentOutcomesByStream = new HashMap<>();
     private final LocalKeys localKeys = new LocalKeys();
 
     /** Searches {@code records}, which are those of the checkpoint {@code own}. That continues {@code source}. */
     LastWriters(SnapshotRecords records, CheckpointSummary own, CheckpointSummary source, Set<ByteBuffer> disputedKeys)
             throws IOException {
+        this.records = records;
         this.own = own;
         this.source = source;
         this.disputedKeys = disputedKeys;
@@ -66,31 +73,74 @@ final class LastWriters {
         return key.array();
     }
 
-    Verdict compareValues(ByteBuffer wrappedKey, byte[] ownValue, byte[] candidate) {
+    Verdict compareValues(ByteBuffer wrappedKey, byte[] ownValue, byte[] candidate) throws IOException {
         byte[] key = getBytes(wrappedKey);
         Writer writer = findWriter(wrappedKey);
         if (writer != null && writer.offset > source.offset()) {
             return Verdict.KEEP_OWN;
         }
         CheckpointSummary.Stream stream = StoredValues.getStream(own, key);
-        long expiredLogTime = stream.expiredTime() + Limits.MAX_FUTURE_MILLIS;
         if (RecordKeys.isStateKey(key, 0)
                 && !stream.keepsAllOutcomes()
                 && mayGuardsUpdateState(stream)
-                && stream.expiredTime() > 0
-                && (writer == null || writer.time <= expiredLogTime)) {
-            // The last decision may have expired with its event.
-            return source.logTime() <= expiredLogTime ? Verdict.KEEP_OWN : Verdict.UNKNOWN;
+                && stream.expiredTime() > 0) {
+            // The outcome of a guarded append expires with its event, and that of a late event before earlier ones.
+            long expiryOffset = records.findExpiryOffset(stream.definition().id());
+            if (!hasAllRecentOutcomes(stream)) {
+                boolean isExplainedByPurge =
+                        expiryOffset <= source.offset() && own.tombstones().countAfter(source.offset()) > 0;
+                return isExplainedByPurge && (writer == null || !matchesWriter(key, ownValue, writer))
+                        ? Verdict.UNKNOWN
+                        : Verdict.KEEP_OWN;
+            }
+            if (writer == null || writer.offset < expiryOffset) {
+                return Verdict.UNKNOWN;
+            }
         }
-        if (writer == null || writer.fields == null) {
+        if (writer == null) {
             return Verdict.UNKNOWN;
         }
-        if (StoredValues.matchesOutcome(own, key, ownValue, writer.fields)) {
+        if (matchesWriter(key, ownValue, writer)) {
             return Verdict.KEEP_OWN;
         }
-        return StoredValues.matchesOutcome(own, key, candidate, writer.fields)
+        Writer lastApproval = own.hasChangedSchema() ? lastApprovalsByKey.getOrDefault(wrappedKey, writer) : writer;
+        return matchesWriter(key, candidate, writer) && matchesWriter(key, candidate, lastApproval)
                 ? Verdict.ADOPT_CANDIDATE
                 : Verdict.UNKNOWN;
+    }
+
+    private boolean matchesWriter(byte[] key, byte[] value, Writer writer) {
+        return writer.fields != null && StoredValues.matchesOutcome(own, key, value, writer.fields);
+    }
+
+    /** Returns whether the records have every outcome of the stream after the source's checkpoint. Only then is a difference a loss. */
+    private boolean hasAllRecentOutcomes(CheckpointSummary.Stream stream) throws IOException {
+        int streamId = stream.definition().id();
+        Boolean known = hasRecentOutcomesByStream.get(streamId);
+        if (known != null) {
+            return known;
+        }
+        long firstNumber = streamId < source.streams().size()
+                ? source.streams().get(streamId).outcomeCount()
+                : 0;
+        Set<Long> feedNumbers = new HashSet<>();
+        records.scanRecords(SegmentKind.PERMANENT, (key, _) -> {
+            if (RecordKeys.isFeedKey(key)
+                    && RecordKeys.readStreamId(new ByteReader(key)) == streamId
+                    && StoredValues.readFeedNumber(key) >= firstNumber) {
+                feedNumbers.add(StoredValues.readFeedNumber(key));
+            }
+        });
+        var guardCount = new AtomicLong();
+        records.scanFirstVersions(
+                segment -> segment.streamId() == streamId && segment.endOffset() > source.offset(), (_, value) -> {
+                    EventRecord event = EventRecord.decode(value);
+                    guardCount.addAndGet(
+                            event.offset() > source.offset() && event.fieldsOffset() > event.outcomeOffset() ? 1 : 0);
+                });
+        boolean hasAll = feedNumbers.size() + guardCount.get() >= stream.outcomeCount() - firstNumber;
+        hasRecentOutcomesByStream.put(streamId, hasAll);
+        return hasAll;
     }
 
     private @Nullable Writer findWriter(ByteBuffer key) {
@@ -145,13 +195,15 @@ final class LastWriters {
         long offset = outcome.position().offset();
         // The present schema does not say what such a decision has updated.
         boolean isOfOtherSchema = decision.isDropped() || (offset > source.offset() && !own.hasSameDecisions(source));
-        if (decision.target() == DecisionTarget.EVENT
-                && (isOfOtherSchema || !decision.eventUpdates().isEmpty())) {
-            addWriter(
-                    body.createEventKey(),
-                    new Writer(offset, outcome.time(), StoredValues.copyBytes(outcome.eventValues())));
+        if (decision.target() == DecisionTarget.EVENT) {
+            var eventWriter = new Writer(offset, StoredValues.copyBytes(outcome.eventValues()));
+            addWriter(lastApprovalsByKey, body.createEventKey(), eventWriter);
+            if (isOfOtherSchema || !decision.eventUpdates().isEmpty()) {
+                addWriter(writersByKey, body.createEventKey(), eventWriter);
+            }
         }
-        var writer = new Writer(offset, outcome.time(), StoredValues.copyBytes(outcome.state()));
+        var writer = new Writer(offset, StoredValues.copyBytes(outcome.state()));
+        addWriter(lastApprovalsByKey, body.createStateKey(), writer);
         for (int keyIndex = 0; keyIndex < stream.keys().size(); keyIndex++) {
             KeyDefinition key = stream.keys().get(keyIndex);
             if (isOfOtherSchema ? !key.isSecondary() : updatesState(stream, decision, keyIndex)) {
@@ -160,10 +212,9 @@ final class LastWriters {
                         ? body.createStateKey()
                         : isKnown ? localKeys.findStateKey(key, body, event) : null;
                 if (stateKey != null) {
-                    addWriter(stateKey, writer);
+                    addWriter(writersByKey, stateKey, writer);
                 } else {
-                    localWritersByPrimaryKey.merge(
-                            primaryKey, new Writer(offset, outcome.time(), null), LastWriters::selectLater);
+                    localWritersByPrimaryKey.merge(primaryKey, new Writer(offset, null), LastWriters::selectLater);
                 }
             }
         }
@@ -174,9 +225,9 @@ final class LastWriters {
                 .anyMatch(id -> stream.stateFields().get(id).keyIndex() == keyIndex);
     }
 
-    private void addWriter(byte[] key, Writer writer) {
+    private void addWriter(Map<ByteBuffer, Writer> writers, byte[] key, Writer writer) {
         if (disputedKeys.contains(ByteBuffer.wrap(key))) {
-            writersByKey.merge(ByteBuffer.wrap(key), writer, LastWriters::selectLater);
+            writers.merge(ByteBuffer.wrap(key), writer, LastWriters::selectLater);
         }
     }
 

@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -45,6 +46,7 @@ public final class OutcomeAudit {
     private final RepairedStore store;
     private final SnapshotRecords records;
     private final CheckpointSummary summary;
+    private final boolean isSuperseded;
     private final Set<Long> suspectHashes = new HashSet<>();
     private final Map<Integer, BitSet> feedNumbersByStream = new HashMap<>();
 
@@ -64,8 +66,13 @@ public final class OutcomeAudit {
         void visitUpdate(byte[] eventKey, EncodedOutcome approval);
     }
 
-    /** {@code records} are those of the checkpoint with {@code summary} in {@code store}. */
-    public OutcomeAudit(RepairedStore store, SnapshotRecords records, CheckpointSummary summary) {
+    /**
+     * {@code records} are those of the checkpoint with {@code summary}.
+     *
+     * @param isSuperseded whether {@code store} has replaced that checkpoint. What it merely lacks is then no finding, but a decision that has followed is.
+     */
+    public OutcomeAudit(RepairedStore store, SnapshotRecords records, CheckpointSummary summary, boolean isSuperseded) {
+        this.isSuperseded = isSuperseded;
         this.store = store;
         this.records = records;
         this.summary = summary;
@@ -76,7 +83,7 @@ public final class OutcomeAudit {
         for (long pass = 0; pass < passCount; pass++) {
             findSuspects(pass, passCount);
         }
-        var findings = new Findings(new TreeSet<>(), countMissingOutcomes(), new TreeSet<>());
+        var findings = new Findings(new TreeSet<>(), isSuperseded ? 0 : countMissingOutcomes(), new TreeSet<>());
         if (!suspectHashes.isEmpty()) {
             confirmSuspects(findings);
         }
@@ -158,17 +165,19 @@ public final class OutcomeAudit {
                 }
             }
         });
-        Map<ByteBuffer, Integer> updateCountsByEvent = new HashMap<>();
-        records.scanRecords(SegmentKind.EVENTS, (key, _) -> {
+        Map<ByteBuffer, List<byte[]>> updatesByEvent = new HashMap<>();
+        records.scanRecords(SegmentKind.EVENTS, (key, value) -> {
             if (approvalsByEvent.containsKey(ByteBuffer.wrap(key))) {
-                updateCountsByEvent.merge(ByteBuffer.wrap(key), 1, Integer::sum);
+                updatesByEvent
+                        .computeIfAbsent(ByteBuffer.wrap(key), _ -> new ArrayList<>())
+                        .add(value);
             }
         });
         for (Map.Entry<ByteBuffer, NavigableMap<Long, EncodedOutcome>> entry : approvalsByEvent.entrySet()) {
             listApprovalsWithoutUpdate(
                             LastWriters.getBytes(entry.getKey()),
                             entry.getValue(),
-                            updateCountsByEvent.getOrDefault(entry.getKey(), 0))
+                            updatesByEvent.getOrDefault(entry.getKey(), List.of()))
                     .forEach(approval ->
                             findings.keysWithoutUpdate.add(approval.request().readIdempotencyKey()));
         }
@@ -176,27 +185,56 @@ public final class OutcomeAudit {
 
     /** Returns all approvals of the event if it lacks the update of one. */
     private List<EncodedOutcome> listApprovalsWithoutUpdate(
-            byte[] eventKey, NavigableMap<Long, EncodedOutcome> approvalsByOffset, int updateCount) throws IOException {
+            byte[] eventKey, NavigableMap<Long, EncodedOutcome> approvalsByOffset, List<byte[]> updates)
+            throws IOException {
         byte[] value = store.readRecords(List.of(eventKey)).getFirst();
         if (value == null || StoredValues.hasExpired(summary, eventKey, value)) {
             return List.of();
         }
+        EventRecord event = EventRecord.decode(value);
         // The earlier ones are of an expired event with the same id.
-        List<EncodedOutcome> approvals = new ArrayList<>(approvalsByOffset
-                .tailMap(EventRecord.decode(value).offset(), false)
-                .values());
-        if (approvals.size() <= updateCount) {
+        List<EncodedOutcome> approvals = selectUpdatingApprovals(
+                eventKey,
+                event,
+                approvalsByOffset.tailMap(event.offset(), false).values());
+        if (approvals.size() <= updates.size()) {
             return List.of();
         }
-        // Release 0.1.0 kept only the newest version, and a decision can have got its update with a later schema.
-        boolean isLacking = updateCount == 0
-                ? !StoredValues.matchesOutcome(
-                        summary,
-                        eventKey,
-                        value,
-                        StoredValues.copyBytes(approvals.getLast().eventValues()))
-                : EventRecord.decode(value).logTime() != EventRecord.NO_LOG_TIME;
+        byte[] lastValues = StoredValues.copyBytes(approvals.getLast().eventValues());
+        if (updates.isEmpty()) {
+            return isSuperseded || StoredValues.matchesOutcome(summary, eventKey, value, lastValues)
+                    ? List.of()
+                    : approvals;
+        }
+        // Release 0.1.0 kept only the newest version.
+        boolean isLacking = event.logTime() != EventRecord.NO_LOG_TIME
+                && (!isSuperseded || StoredValues.matchesOutcome(summary, eventKey, updates.getLast(), lastValues));
         return isLacking ? approvals : List.of();
+    }
+
+    /**
+     * A decision can have got its update with a later schema. So an approval counts only if it has changed a field that the decision
+     * updates now, or if the last that has counted is of the same decision.
+     */
+    private List<EncodedOutcome> selectUpdatingApprovals(
+            byte[] eventKey, EventRecord event, Collection<EncodedOutcome> approvals) {
+        List<DecisionDefinition> decisions =
+                StoredValues.getStream(summary, eventKey).definition().decisions();
+        List<EncodedOutcome> selected = new ArrayList<>();
+        byte[] previousValues = StoredValues.encodeFirstValues(summary, eventKey, event);
+        for (EncodedOutcome approval : approvals) {
+            int decisionIndex = approval.request().decisionIndex();
+            byte[] values = StoredValues.copyBytes(approval.eventValues());
+            if (StoredValues.differInFields(
+                            previousValues,
+                            values,
+                            decisions.get(decisionIndex).eventUpdates().keySet())
+                    || (!selected.isEmpty() && selected.getLast().request().decisionIndex() == decisionIndex)) {
+                selected.add(approval);
+            }
+            previousValues = values;
+        }
+        return selected;
     }
 
     private void scanOutcomes(Visitor visitor) throws IOException {
@@ -211,7 +249,7 @@ public final class OutcomeAudit {
 
     private void visitFeedRecord(byte[] key, byte[] value, Visitor visitor) {
         CheckpointSummary.Stream stream = StoredValues.getStream(summary, key);
-        long number = ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
+        long number = StoredValues.readFeedNumber(key);
         if (hasCountableFeed(stream) && number >= 0 && number < stream.outcomeCount()) {
             feedNumbersByStream
                     .computeIfAbsent(stream.definition().id(), _ -> new BitSet())

@@ -124,7 +124,7 @@ public final class RecordMerger {
                                         == EventRecord.decode(candidate).offset()));
     }
 
-    private static Verdict compareValues(Dispute dispute, LastWriters writers) {
+    private static Verdict compareValues(Dispute dispute, LastWriters writers) throws IOException {
         byte[] candidate = dispute.versions.getLast();
         if (dispute.ownValue == null) {
             return Verdict.ADOPT_CANDIDATE;

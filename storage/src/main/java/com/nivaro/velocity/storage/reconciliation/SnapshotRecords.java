@@ -48,6 +48,21 @@ public final class SnapshotRecords implements Closeable {
                 .sum();
     }
 
+    /** Returns an offset from which the segments of a stream show no removal by expiry. A catch-up by records can hide one. */
+    long findExpiryOffset(int streamId) {
+        long expiryOffset = 0;
+        long endOffset = 0;
+        for (Segment segment : state.segments()) {
+            if (segment.kind() == SegmentKind.EVENTS && segment.streamId() == streamId) {
+                expiryOffset = segment.startOffset() > endOffset ? segment.startOffset() : expiryOffset;
+                endOffset = segment.endOffset();
+                expiryOffset = segment.isRewritten() && segment.linkedPageCount() == 0 ? endOffset : expiryOffset;
+            }
+        }
+        long streamEndOffset = state.endOffsets().getOrDefault(streamId, 0L);
+        return streamEndOffset > endOffset ? streamEndOffset : expiryOffset;
+    }
+
     /** Visits the records of {@code kind} in the order of their addresses, without the first versions of events. */
     public void scanRecords(SegmentKind kind, Visitor visitor) throws IOException {
         for (Segment segment : state.segments()) {

@@ -4,6 +4,7 @@ import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.FieldValues;
 import com.nivaro.velocity.processor.format.KeyStateRecord;
+import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.state.CheckpointSummary;
 import com.nivaro.velocity.protocol.PackedText;
@@ -13,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 
 /** Compares stored events and key state with the values that an outcome gives for them. */
@@ -21,6 +23,33 @@ final class StoredValues {
 
     static CheckpointSummary.Stream getStream(CheckpointSummary summary, byte[] key) {
         return summary.streams().get(RecordKeys.readStreamId(new ByteReader(key)));
+    }
+
+    /** That of a span is negative. */
+    static long readFeedNumber(byte[] feedKey) {
+        return ByteBuffer.wrap(feedKey).getLong(feedKey.length - Long.BYTES);
+    }
+
+    /** Returns the mutable values of an event before its first update, as an outcome gives them. */
+    static byte[] encodeFirstValues(CheckpointSummary summary, byte[] eventKey, EventRecord event) {
+        StreamDefinition stream = getStream(summary, eventKey).definition();
+        byte[] guard = event.findOutcome(stream.name(), eventKey);
+        if (guard != null) {
+            return copyBytes(OutcomeRecord.decodeOutcome(guard).eventValues());
+        }
+        var values = new FieldValues(stream.fields());
+        values.loadFields(event.array(), event.fieldsOffset(), event.array().length - event.fieldsOffset());
+        return values.writeMutableFields(new ByteWriter()).toByteArray();
+    }
+
+    /** Returns whether one of {@code fieldIds} has a value in both {@code fields}, and another in each. */
+    static boolean differInFields(byte[] firstFields, byte[] secondFields, Set<Integer> fieldIds) {
+        Map<Integer, ByteBuffer> first = decodeFields(firstFields);
+        Map<Integer, ByteBuffer> second = decodeFields(secondFields);
+        return fieldIds.stream()
+                .anyMatch(id -> first.containsKey(id)
+                        && second.containsKey(id)
+                        && !first.get(id).equals(second.get(id)));
     }
 
     /** It reads only the time, which a redacted event has too. */
