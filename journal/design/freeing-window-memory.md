@@ -16,7 +16,13 @@ an earlier layout reach it under its old window.
 A version shortens in place only if nothing else makes it pending. Shortening at the switch would have needed a pending revision whose history lacks some declared aggregates. Running totals are left out,
 because the columns of one window share an expiry queue; their windows have at most a day.
 
-One case is not covered. A column that was backfilled after an erasure can be shortened to the window of an older count, and an `avg` of both is then not labelled.
+The first version missed one case. A secondary key's column that was backfilled after an erasure could be shortened to the window of an older count, and an `avg` of both would have mixed two sets of events without a label.
+Such a version is now pending as before.
+
+## Results
+
+On three nodes with the tester's scripts, dropping the scorer's six `last` took the memory from 213 to 190 MiB of 256, and no append failed. Shortening five windows from 90 days to 7 took it from 88 to 25 MiB of 64, and appends were accepted within 26 s of the command's start.
+Neither was measured at tens of GB.
 
 ## Compaction
 

@@ -17,6 +17,11 @@ Bytes of live heap per replica, from a class histogram of ten `PartitionState`s 
 | Key with one `sum` | 9,290 | 18,500 | 13,000 |
 | Field; decision | 240; 1,010 | | |
 
+The largest schema that three nodes with 16 replicas and 1 GiB accepted had 38 keys of 64 `stddev`. After 874 appends that spilled every column, a node had 682 MiB of live heap, with its log and deltas. It took a checkpoint and restarted.
+Applying a schema of thousands of columns still blocks a shard once, for about a second on a cold JVM.
+
+`WindowStoreBenchmark` with the scorer and 4,000 cards shows no cost. The last of five rounds took 6.2, 5.5 and 5.5 µs per charge before and 5.4, 4.2 and 4.6 after, in alternating runs on a shared machine whose noise is as large.
+
 ## Decisions
 
 **Trees are created at the first spill, and the limit still counts them.** The first plan was lazy trees alone, which makes the wide schema fit. But one event with an amount above 2^55 spills every
@@ -24,7 +29,8 @@ sum of its keys, so that would only have moved the crash to an append. Laziness 
 
 **A schema may take half of the heap** (`HeapEstimate`). With a smaller share, schemas that ran on 0.4.0 would be refused. A used column had to shrink to less than half of its former 7 KB for the same reason.
 A fixed number of columns was rejected: it would be too high for 48 replicas in 1 GiB, or too low for 3 replicas in 3 GiB. The metadata leader uses its own heap and the present placement.
-A later drain that concentrates the replicas is not checked. A stored schema is never refused, and neither is a version that needs less than the present one.
+A later drain that concentrates the replicas is not checked. A stored schema is never refused, and neither is a version whose declarations need no more than the present ones.
+The first rule compared the whole estimates, and an independent test showed that it refused a longer literal in a decision.
 
 **Earlier layouts are derived when an input names them** (`StreamLayouts`). Keeping only their operand formats would still have cost about 100 bytes per column, version and replica, for a history that
 stores one byte for an unchanged aggregate. A layout now costs 8 bytes, and a dropped section one reference.

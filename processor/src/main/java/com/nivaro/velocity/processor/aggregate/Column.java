@@ -147,7 +147,7 @@ public record Column(
     }
 
     /** Requires a sliding window. */
-    Column withLength(long lengthMillis) {
+    public Column withLength(long lengthMillis) {
         return withWindow(new TimeWindow.Sliding(lengthMillis, ((TimeWindow.Sliding) window).resolutionMillis()));
     }
 

@@ -65,18 +65,24 @@ public record AggregateHistory(List<Entry> entries) {
         return entries.stream().anyMatch(entry -> !entry.shortenings.isEmpty());
     }
 
-    /** Returns the columns that {@code key} has had ever since its stream was created. */
+    /** Returns the columns that {@code key} has had ever since its stream was created, if with a longer window. */
     Set<Column> listOriginalColumns(KeyDefinition key) {
         Set<Column> columns = new HashSet<>();
         for (Entry entry : entries) {
             if (entry.streamId == key.streamId()
                     && entry.keyIndex == key.index()
                     && (entry.isInitial || !columns.isEmpty())) {
-                Set<Column> entryColumns = Set.copyOf(KeyWindows.listColumns(entry.aggregates));
+                List<Column> entryColumns = KeyWindows.listColumns(entry.aggregates);
+                for (Shortening shortening : entry.shortenings) {
+                    Column shortened = entryColumns.get(shortening.columnIndex);
+                    if (columns.contains(shortened.withLength(shortening.previousLengthMillis))) {
+                        columns.add(shortened);
+                    }
+                }
                 if (entry.isInitial) {
                     columns.addAll(entryColumns);
                 }
-                columns.retainAll(entryColumns);
+                columns.retainAll(Set.copyOf(entryColumns));
             }
         }
         return columns;

@@ -51,6 +51,10 @@ final class WindowShortenings {
                 }
             }
         }
+        if (declared.isSecondary()
+                && previousByShortened.keySet().stream().anyMatch(column -> joinsOtherEvents(column, existing))) {
+            previousByShortened.clear();
+        }
     }
 
     List<AggregateHistory.Shortening> listShortenings() {
@@ -80,6 +84,20 @@ final class WindowShortenings {
                 && Column.listColumns(aggregate)
                         .getFirst()
                         .isShorteningOf(Column.listColumns(previous).getFirst());
+    }
+
+    /**
+     * Returns whether an {@code avg} or a {@code stddev} could newly combine a shortened column with one that has other events.
+     * A backfill omits erased ones, and labels its column only for the partners that it has at that time.
+     */
+    private boolean joinsOtherEvents(Column shortened, Set<Column> existing) {
+        Column previous = Objects.requireNonNull(previousByShortened.get(shortened));
+        return declaredColumns.stream()
+                .filter(shortened::canCombineWith)
+                .map(partner -> previousByShortened.getOrDefault(partner, partner))
+                .filter(existing::contains)
+                .anyMatch(partner -> !partner.window().equals(previous.window())
+                        && !(originalColumns.contains(partner) && originalColumns.contains(previous)));
     }
 
     private boolean isAsCompleteAsServed(Column column, AggregateDefinition aggregate) {

@@ -3,6 +3,7 @@ package com.nivaro.velocity.processor.schema;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.protocol.SchemaSource;
+import java.util.function.IntFunction;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -46,5 +47,24 @@ class WindowShorteningsTest {
                         .isPending())
                 .as("before feature level 4")
                 .isTrue();
+    }
+
+    /** A backfilled sum lacks the erased events that a secondary key's older count has. */
+    @ParameterizedTest
+    @CsvSource({"merchant, false, true", "merchant, true, false", "card, false, false"})
+    void shortensNoAddedSumToTheWindowOfAnOlderCountOfASecondaryKey(
+            String key, boolean isSumOriginal, boolean expectsPending) {
+        String template =
+                "streams: {charges: {fields: {card: string, merchant: string, amount: int}, primary_key: card, aggregates: {%s: {events: {function: count, window: 7d}%%s}}}}"
+                        .formatted(key);
+        IntFunction<SchemaSource> createSource = days -> new SchemaSource(
+                template.formatted(", spend: {function: sum, field: amount, window: %sd}".formatted(days)), true);
+        Schema longer = Schema.parse(
+                        isSumOriginal ? createSource.apply(90).text() : template.formatted(""), "first.yaml")
+                .parseSuccessor(createSource.apply(30), "second.yaml");
+
+        assertThat(longer.isPending()).isFalse();
+        assertThat(longer.parseSuccessor(createSource.apply(7), "third.yaml").isPending())
+                .isEqualTo(expectsPending);
     }
 }

@@ -20,18 +20,21 @@ final class RecordCompactor {
     private final RecordStore store;
     private final RecordTable table;
     private final RecordCursor cursor = new RecordCursor();
-    private final int slabsPerRange;
 
     /** Those whose segments have not all been moved. That follows the last range. */
     private final ArrayDeque<KeyIndex> remainingIndexes;
 
     private int firstSlab;
+
+    /** Equals {@link #firstSlab} until a range begins, because a start requests a compaction before it has loaded all records. */
+    private int endSlab;
+
     private long segmentPosition;
 
     RecordCompactor(RecordStore store) {
         this.store = store;
         table = store.table;
-        slabsPerRange = Math.max(MIN_SLABS_PER_RANGE, table.allocator.getSlabLimit() / RANGE_COUNT);
+
         remainingIndexes = new ArrayDeque<>(List.of(table.index, table.prefixIndex));
         cursor.setIdFilter(this::isInRange);
         table.isCompacting = true;
@@ -57,18 +60,21 @@ final class RecordCompactor {
     }
 
     private void compactRecords(long logTime) {
+        if (endSlab == firstSlab) {
+            endSlab += Math.max(MIN_SLABS_PER_RANGE, table.allocator.getSlabLimit() / RANGE_COUNT);
+        }
         int visitCount = 0;
         do {
             cursor.visitNextRecords(table, store.prefetcher, (hash, id) -> store.compactRecord(hash, id, logTime));
         } while (++visitCount < MAX_VISITS_PER_SLICE && !cursor.isAtSegmentEnd());
         if (cursor.isFinished()) {
             cursor.resetPosition();
-            firstSlab += slabsPerRange;
+            firstSlab = endSlab;
         }
     }
 
     private boolean isInRange(int id) {
         int slabIndex = SlabAllocator.getSlabIndex(id);
-        return slabIndex >= firstSlab && slabIndex < firstSlab + slabsPerRange;
+        return slabIndex >= firstSlab && slabIndex < endSlab;
     }
 }
