@@ -58,7 +58,18 @@ Single runs of `benchmarks/archive`, from empty state, with 12 partitions, a key
 | With a warm-up on 40,000 small segments | 770 to 910 MB/s from the start |
 
 At first a follower that was behind wrote no cut until it had caught up, because it used only the present barriers. The run with 63.7 s shows the cost: entries that were stored could not be restored.
-It now keeps each cut until the log reaches it (`ArchiveTest.writesCutsWhileTheFollowerStaysBehind` failed before). The next limit is that one thread reads, encrypts and writes each object in turn.
+It now keeps each cut until the log reaches it (`ArchiveTest.writesCutsWhileTheFollowerStaysBehind` failed before). The next limit was that one thread read, encrypted and wrote each object in turn.
+
+**The follower's own limit.** It now reads the next object while it writes one, and the partitions [share its buffer](../bugs/backup/follower-behind-one-hot-partition.md).
+To measure that without a machine for the peak, a follower was stopped during about 2 million authorizations on 48 partitions, and then caught up from the nodes' write-ahead logs into an encrypted directory. It shared 3 CPUs with the three nodes, on a busy machine. Each row is one run.
+
+| Follower | Backlog | Between two full objects | From its launch until it is current | CPU time |
+|---|---|---|---|---|
+| 0.4.0 | 246 MB | 89 MB in 1.14 s: 78 MB/s | 6.5 s | 6.0 s |
+| With both changes, and a profiler | 234 MB | 93 MB in 0.87 s: 106 MB/s | 6.4 s | 7.9 s |
+
+An authorization took 100 to 120 bytes of log, so the peak needs 25 to 30 MB/s. Neither version is bound by its CPU there, and the lag of 63.7 s is explained by the two earlier causes.
+What remains is the single upload to a bucket: an object takes three round trips and its transfer, so the bucket must take one stream of clearly more than 30 MB/s. These runs had no bucket, and were not at the peak.
 
 ## Archived decisions
 

@@ -17,6 +17,9 @@ A follower's start also listed the whole log four times: 36 requests each at the
 The follower reads the request directly before each write. Reading it after the previous write was planned first, but an idle follower would then have acted on an answer that was 600 ms old, and the claim would have lost about 40% of its first attempts.
 A follower of 0.4.0 does not pause, so stop it before you start a new one.
 
+With 200 ms per request and refunds waiting, a second follower claimed 2.9 s after its first answer from the bucket, and a fence 2.7 s after it, each with its first write. Their JVMs took another 2.1 s to start, on three busy CPUs.
+That was one run of a copy of the test's script with these timers, and with 11 and 12 round trips. The follower has since come to overlap two of them.
+
 ## Finding the end of the log
 
 Each nonce holds a recent number, so one listing from there finds the end. Without one, as in an archive of 0.4.0, a search grows by a factor of 16 and then bisects: at most 30 requests for 6 million objects (`LogListingTest`).

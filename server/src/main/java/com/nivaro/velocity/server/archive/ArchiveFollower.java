@@ -162,6 +162,8 @@ public final class ArchiveFollower {
 
     private ArchiveHeader claimArchive() throws IOException, InterruptedException {
         ClusterReader.Start start = readStart();
+        // The requests overlap, because a takeover must be quick at a bucket's latency.
+        Future<Boolean> copyCheck = writerThread.submit(new TargetProof(target.getStore())::isCopy);
         ArchiveHeader seen = log.findNewest();
         if (seen == null) {
             ArchiveClaims.createFollowerClaim(null, false, start.cluster(), start.positions());
@@ -172,7 +174,12 @@ public final class ArchiveFollower {
                 }
             }
         }
-        boolean isCopy = new TargetProof(target.getStore()).isCopy();
+        boolean isCopy;
+        try {
+            isCopy = copyCheck.get();
+        } catch (ExecutionException failure) {
+            throw failure.getCause() instanceof IOException cause ? cause : new IOException(failure);
+        }
         ArchiveHeader claim = log.claimLog(
                 seen, newest -> ArchiveClaims.createFollowerClaim(newest, isCopy, start.cluster(), start.positions()));
         reader.adoptWitnessedOffsets(writer.continueAfter(claim));

@@ -20,6 +20,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -164,9 +165,14 @@ public record ArchiveLog(ObjectStore store) {
                         .mapToInt(section -> section.entries().length + 40)
                         .sum()
                 + 4096);
-        List<byte[]> chunks = new ArrayList<>(List.of(header.encode()));
-        sections.forEach(section -> chunks.add(section.encode()));
-        ChunkFile.writeChunks(content, chunks);
+        // Each section is encoded only when it is written, which spares a copy of the whole object.
+        ChunkFile.writeChunks(
+                content,
+                () -> IntStream.range(-1, sections.size())
+                        .mapToObj(index -> index < 0
+                                ? header.encode()
+                                : sections.get(index).encode())
+                        .iterator());
         return store.tryCreateObject(formatName(header.sequence()), content.toByteArray())
                 || readHeader(header.sequence()).writerId() == header.writerId();
     }
