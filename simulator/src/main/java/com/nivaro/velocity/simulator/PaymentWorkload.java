@@ -26,6 +26,8 @@ import java.util.stream.IntStream;
 
 /** Traffic on the stream {@code payments}: charges, refunds, retries, erasures that race them, and reads of every kind of record. */
 final class PaymentWorkload {
+    static final String CARD_PREFIX = "<card-";
+
     /** Above the identities of {@link AccountWorkload}. */
     private static final int FIRST_IDENTITY = 2_000_000;
 
@@ -127,7 +129,7 @@ final class PaymentWorkload {
 
     /** No card is a part of another, or of any other stored text. */
     private String createCard() {
-        return "<card-" + nextIdentity++ + ">";
+        return CARD_PREFIX + nextIdentity++ + ">";
     }
 
     private Charge createCharge(String card, SplittableRandom random) {

@@ -76,6 +76,7 @@ class RandomFaultsTest {
                         "reused_files",
                         "maintenance_steps_during_listings",
                         "store_reconciliations",
+                        "disks_with_searchable_cards",
                         "delayed_feature_levels");
     }
 

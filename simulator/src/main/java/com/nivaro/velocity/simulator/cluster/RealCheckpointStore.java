@@ -50,11 +50,7 @@ final class RealCheckpointStore implements CheckpointStore {
         options = SimulatedStore.createOptions(cluster.getSettings().partitionCount(), random)
                 .withPurgeInterval(random.nextInt(3) * 700L);
         maintenanceStepNanos = (random.nextInt(4) == 0 ? 150 : 10) * Scheduler.MILLISECOND;
-        fileSystem.setRenameListener(source -> {
-            if (source.startsWith(fileSystem.getPath(SimulatedStore.TRASH_DIRECTORY))) {
-                cluster.countEvent("reused_files");
-            }
-        });
+        SimulatedStore.setReuseListener(fileSystem, () -> cluster.countEvent("reused_files"));
     }
 
     @Override

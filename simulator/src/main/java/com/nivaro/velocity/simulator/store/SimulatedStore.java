@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A real {@link PartitionStore} for the life of one process, with seeded salts, no pacing and no background thread. */
 public record SimulatedStore(CheckpointStorage storage, PartitionStore store) implements AutoCloseable {
-    /** Has the files that wait for their deletion or reuse. */
-    public static final String TRASH_DIRECTORY = "/state/trash";
-
     /** Picks sizes that are often tiny, so that a few records reach sealing, merges in steps, compaction and reused files. */
     public static CheckpointOptions createOptions(int partitionCount, SplittableRandom random) {
         var segments = new SegmentOptions(
@@ -80,6 +77,15 @@ public record SimulatedStore(CheckpointStorage storage, PartitionStore store) im
         return new StoreReconciliation.Connection(responses.openInput(), requests, () -> {
             requests.close();
             sending.join();
+        });
+    }
+
+    /** Sets what runs whenever a store on {@code fileSystem} takes an obsolete file to overwrite it. */
+    public static void setReuseListener(SimulatedFileSystem fileSystem, Runnable listener) {
+        fileSystem.setRenameListener(source -> {
+            if (source.startsWith(fileSystem.getPath("/state/trash"))) {
+                listener.run();
+            }
         });
     }
 

@@ -54,7 +54,10 @@ final class StoreCrashRun implements AutoCloseable {
         // Where damage is expected, damage that the store itself has caused would pass.
         damagesFiles = random.nextInt(3) == 0;
         replicas = List.of(new Replica("a"), new Replica("b"));
-        replicas.forEach(replica -> replica.fileSystem.ignoreSyncs(isSyncIgnored));
+        for (Replica replica : replicas) {
+            replica.fileSystem.ignoreSyncs(isSyncIgnored);
+            SimulatedStore.setReuseListener(replica.fileSystem, () -> countEvent("reused_files"));
+        }
     }
 
     /** Returns how often each event has occurred, or throws an {@link AssertionError}. */

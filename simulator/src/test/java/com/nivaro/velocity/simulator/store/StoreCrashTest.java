@@ -32,6 +32,7 @@ class StoreCrashTest {
                         "installed_transfers",
                         "reported_damages",
                         "resets",
+                        "reused_files",
                         "verified_snapshots");
     }
 
