@@ -48,3 +48,12 @@ Both bugs need a block boundary among the missed records, which larger records g
 | 310 | A listed event is wrong | Fails | Passes |
 
 A seed replays only on the commit that produced it. At these rates the six seeds of the default tests would miss both bugs, so a change of the store needs a sweep of about a thousand.
+
+Two more defects were put into a copy together, for 169 seeds:
+
+| Defect | Result |
+|---|---|
+| The fix of [a listing during a purge](../bugs/storage/listing-during-a-purge.md) is reverted | 12 seeds list too few events |
+| An open segment may reuse a file that a purge has freed | Not found. The files are searched only at the end, when later appends have overwritten the rest |
+
+With reused files, the runs of the store alone found [a new bug](../bugs/storage/file-of-a-failed-checkpoint.md).

@@ -69,7 +69,9 @@ final class PurgeTraffic {
             List<String> findings = node.getDisk().searchFiles(payments.getErasedCards());
             Invariant.ERASED_KEY_IS_PURGED.check(findings.isEmpty(), "a file has a purged key", node.getId(), findings);
             // An encoding that hid all cards from the search would make that check pass.
-            if (!node.getDisk().searchFiles(List.of(PaymentWorkload.CARD_PREFIX)).isEmpty()) {
+            if (!node.getDisk()
+                    .searchFiles(List.of(PaymentWorkload.CARD_PREFIX))
+                    .isEmpty()) {
                 cluster.countEvent("disks_with_searchable_cards");
             }
         }

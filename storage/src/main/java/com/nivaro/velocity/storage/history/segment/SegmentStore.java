@@ -201,6 +201,8 @@ public final class SegmentStore implements Closeable {
             prepared = published;
             unloadDictionaries();
         }
+        // A failed attempt may have read a file that it created. The next one creates it again, with the same salt.
+        context.blocks().retainFiles(published.listBlockFiles());
     }
 
     /** Makes a prepared state visible. Files that it does not list may then be deleted or recycled, even during a lookup. */
