@@ -7,6 +7,7 @@ import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.state.ArchiveProgress;
 import com.nivaro.velocity.protocol.ShardStatus;
 import com.nivaro.velocity.protocol.frame.ArchiveReport;
+import com.nivaro.velocity.protocol.upgrade.Feature;
 import com.nivaro.velocity.raft.RaftReplica;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +41,9 @@ final class StatusReporter {
             if (unpurgedCount > 0) {
                 counters.merge(ShardStatus.UNPURGED_ERASURE_COUNT, (long) unpurgedCount, Long::sum);
             }
-            if (replica.getRaft().isOwner() && replica.getState().hasUnfinishedErasure()) {
+            if (replica.getRaft().isOwner()
+                    && context.host().getFeatureGate().isActive(Feature.FORWARDED_TOMBSTONES)
+                    && replica.getState().hasUnfinishedErasure()) {
                 counters.merge(ShardStatus.UNFINISHED_ERASURE_COUNT, 1L, Long::sum);
             }
             long timeMillis =

@@ -326,10 +326,11 @@ public final class PartitionState implements AutoCloseable {
         return components.erasures().getForwarding();
     }
 
-    /** Returns whether a key is erased here that another partition may still have in a secondary key. */
+    /** Returns whether a key is erased here that another partition may still have in a secondary key. Below feature level 4 that is not known. */
     public boolean hasUnfinishedErasure() {
         TombstoneForwarding forwarding = getTombstoneForwarding();
-        return forwarding.hasUnconfirmedDeltas(components.outbox()) || forwarding.hasBacklog();
+        return forwarding.hasUnconfirmedDeltas(components.outbox())
+                || forwarding.findPendingStream(getSchema(), getTombstones()) != TombstoneForwarding.NO_STREAM;
     }
 
     public RecordLosses getRecordLosses() {

@@ -81,10 +81,6 @@ public final class TombstoneForwarding {
         return NO_STREAM;
     }
 
-    public boolean hasBacklog() {
-        return backlogByStreamId.values().stream().anyMatch(backlog -> backlog.endIndex > 0);
-    }
-
     /** Returns whether another partition is not known to have committed a tombstone that has been sent. */
     public boolean hasUnconfirmedDeltas(Outbox outbox) {
         return IntStream.range(0, lastSequences.size())

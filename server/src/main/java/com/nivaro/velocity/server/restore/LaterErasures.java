@@ -4,6 +4,7 @@ import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.CheckpointMetadata;
 import com.nivaro.velocity.processor.state.Erasures;
+import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.Tombstone;
 import com.nivaro.velocity.protocol.codec.LittleEndian;
 import com.nivaro.velocity.server.backup.BackupSettings;
@@ -25,6 +26,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,8 +49,9 @@ final class LaterErasures {
     LaterErasures(BackupTarget target, RestorePoint point) throws IOException {
         this.target = target;
         catalog = point.catalog();
-        streamNames = Erasures.listStreamNames(
-                Schema.parseHistory(BackupSettings.decode(catalog.settings()).schemas()));
+        Schema schema =
+                Schema.parseHistory(BackupSettings.decode(catalog.settings()).schemas());
+        streamNames = Erasures.listStreamNames(schema);
         tombstonesByPartition = Stream.<Set<Tombstone>>generate(HashSet::new)
                 .limit(catalog.getPartitionCount())
                 .toList();
@@ -66,6 +69,9 @@ final class LaterErasures {
                     .searchLog(point.log(), watermark)
                     .forEach(this::addErasures);
         }
+        schema.getStreams().stream()
+                .filter(StreamDefinition::exposesPrimaryKeyElsewhere)
+                .forEach(this::addToAllPartitions);
         ParallelTasks.runForEach(
                 BackupErasureSearch.listPartitions(catalog),
                 BackupErasureSearch.THREAD_COUNT,
@@ -154,6 +160,20 @@ final class LaterErasures {
             tombstonesByPartition
                     .get(resolved.findPartition(catalog.getPartitionCount()))
                     .add(resolved);
+        }
+    }
+
+    /**
+     * The composite keys of {@code stream} must be hidden from the first read on. It exceeds the limit only with keys that were
+     * erased before it had one, and the restored partitions then forward the newest.
+     */
+    private void addToAllPartitions(StreamDefinition stream) {
+        Set<Tombstone> tombstones = tombstonesByPartition.stream()
+                .flatMap(Set::stream)
+                .filter(tombstone -> tombstone.streamId() == stream.id())
+                .collect(Collectors.toSet());
+        if (tombstones.size() <= Limits.MAX_FORWARDED_TOMBSTONE_COUNT) {
+            tombstonesByPartition.forEach(partitionTombstones -> partitionTombstones.addAll(tombstones));
         }
     }
 

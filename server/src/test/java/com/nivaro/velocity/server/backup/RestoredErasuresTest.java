@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.processor.state.CheckpointMetadata;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.SchemaSource;
@@ -22,6 +23,8 @@ import com.nivaro.velocity.storage.backup.BackupFile;
 import com.nivaro.velocity.storage.backup.BackupTarget;
 import com.nivaro.velocity.storage.backup.DirectoryStore;
 import com.nivaro.velocity.storage.backup.ObjectStoreException;
+import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
+import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -133,6 +136,32 @@ final class RestoredErasuresTest {
                     restored.stopAllNodes();
                     restored.startAllNodes();
                 }
+            }
+        }
+    }
+
+    @Test
+    void givesEveryPartitionTheArchivedErasureOfAStreamWithACompositeKey() throws Exception {
+        try (var fixture = new ArchiveFixture(directory)) {
+            addStream(fixture.client, "transfers", "string");
+            Instant until;
+            try (var follower = new RunningFollower(fixture.cluster, fixture.target)) {
+                until = Instant.ofEpochMilli(follower.waitForCut());
+                fixture.client.erase("transfers", "card-1");
+                follower.waitForCut();
+            }
+            fixture.cluster.stopAllNodes();
+
+            try (var storage = new CheckpointStorage(directory.resolve("state"), CheckpointOptions.createUnpaced(6))) {
+                assertThat(fixture.openArchive(until, Fencing.NONE)
+                                .restoreStores(storage, _ -> {})
+                                .values())
+                        .hasSize(6)
+                        .allSatisfy(stored -> assertThat(CheckpointMetadata.readErasureSummary(
+                                                stored.store().getCheckpoint().metadata())
+                                        .tombstones()
+                                        .listEntries())
+                                .hasSize(1));
             }
         }
     }
@@ -343,7 +372,8 @@ final class RestoredErasuresTest {
                   %s:
                     fields: {card: %s, merchant: string, amount: int}
                     primary_key: card
-                    aggregates: {card: {count_5m: {function: count, window: 5m}}}
+                    composite_keys: {pair: [card, merchant]}
+                    aggregates: {pair: {count_5m: {function: count, window: 5m}}}
                 """.formatted(name, cardType);
         client.submitMetadataCommand(
                 new MetadataCommand.ApplySchema(schemas.size(), "schema", new SchemaSource(text, false), Set.of()),
