@@ -35,6 +35,7 @@ The token takes the 64 bits of `writerId`, which only served to recognize a repe
 
 A first design only judged the restore. But a cluster that moves to a copy leaves an original that still proves its old cut. So a follower and `backup unfollow` refuse a copy while the cluster expects the archive, and a running follower checks the marker before each report.
 That check leaves the change time out, so `chown` does not stop the archive; it only costs the proof until the next cut.
+A test of this design changed one byte of `marker-id`, and the follower refused its own archive. A valid token now counts too.
 
 `ArchiveModelTest` pays a refund twice without any one of: the copy's lack of a proof, the refusal to follow a copy, the replacement of the old nonce, and the end's replacement of both. With 2 clusters, 6 objects and these faults it has about 200,000 states at most, and no double payment.
 
@@ -48,3 +49,4 @@ Each nonce is replaced up to five times per second, so a store that limits the w
 - A volume that is rolled back, and a bucket whose later versions are deleted: every identity is as it was.
 - An archive of 0.4.0 has no marker, so a cluster can adopt two copies of it in turn. The first then still proves its last cut.
 - A deleted fence no longer stops the old cluster.
+- A restore of a copy cannot fence the original, which still proves its own last cut.

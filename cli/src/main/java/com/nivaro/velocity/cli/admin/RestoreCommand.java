@@ -139,7 +139,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
     private static String describeResumption(NodeRestore restore) {
         if (restore.resumesDecisions()) {
-            return " Archived decisions then resume without `restore accept`.";
+            return " Archived decisions then resume without `restore accept`, unless the old cluster itself waited for that.";
         }
         return restore.hasProtectedDecisions()
                 ? " Archived decisions need `restore accept` too, because the archive does not prove that this cut has them all."

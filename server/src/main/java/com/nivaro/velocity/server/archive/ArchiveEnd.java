@@ -22,15 +22,15 @@ public final class ArchiveEnd {
         var reader = new ClusterReader(client, 0);
         ArchiveClaims.Cluster cluster = reader.readStart().cluster();
         if (store != null) {
-            var proof = new TargetProof(store);
-            boolean isCopy = proof.isCopy();
-            ArchiveHeader end = new ArchiveLog(store).claimLog(newest -> {
+            var log = new ArchiveLog(store);
+            boolean isCopy = log.isCopy();
+            ArchiveHeader end = log.claimLog(newest -> {
                 if (newest == null) {
                     throw new IOException(store.formatLocation("") + " holds no archive");
                 }
                 return ArchiveClaims.createEnd(newest, isCopy, cluster);
             });
-            proof.replaceAllNonces(end.sequence());
+            new TargetProof(store).replaceAllNonces(end.sequence());
         }
         if (cluster.archiveId() != 0) {
             reader.sendReports(_ -> ArchiveReport.createEnd(cluster.archiveId()));

@@ -16,7 +16,6 @@ import com.nivaro.velocity.storage.archive.ArchiveHeader.Base;
 import com.nivaro.velocity.storage.archive.ArchiveHeader.Entries;
 import com.nivaro.velocity.storage.archive.ArchiveLog;
 import com.nivaro.velocity.storage.archive.LogSection;
-import com.nivaro.velocity.storage.archive.TargetProof;
 import com.nivaro.velocity.storage.backup.BackupTarget;
 import java.io.IOException;
 import java.time.Duration;
@@ -163,7 +162,7 @@ public final class ArchiveFollower {
     private ArchiveHeader claimArchive() throws IOException, InterruptedException {
         ClusterReader.Start start = readStart();
         // The requests overlap, because a takeover must be quick at a bucket's latency.
-        Future<Boolean> copyCheck = writerThread.submit(new TargetProof(target.getStore())::isCopy);
+        Future<Boolean> copyCheck = writerThread.submit(log::isCopy);
         ArchiveHeader seen = log.findNewest();
         if (seen == null) {
             ArchiveClaims.createFollowerClaim(null, false, start.cluster(), start.positions());

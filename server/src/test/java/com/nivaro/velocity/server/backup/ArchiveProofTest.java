@@ -12,6 +12,7 @@ import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.archive.ArchiveEnd;
 import com.nivaro.velocity.server.restore.RestoreSelection.Fencing;
 import com.nivaro.velocity.storage.archive.ArchiveLog;
+import com.nivaro.velocity.storage.archive.TargetProof;
 import com.nivaro.velocity.storage.backup.DirectoryStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -91,6 +92,15 @@ final class ArchiveProofTest {
             assertThat(follower.messages).anyMatch(message -> message.matches("base .* is complete.*"));
         }
         assertThat(fixture.openArchive(null, Fencing.ALWAYS).resumesDecisions()).isTrue();
+    }
+
+    @Test
+    void continuesItsOwnArchiveAfterDamageToTheRecordOfItsAdoption() throws IOException {
+        Files.writeString(fixture.target.resolve("follower/marker-id"), "damaged");
+        try (var follower = startFollower(fixture.cluster, fixture.target)) {
+            follower.waitForCut();
+        }
+        assertThat(new TargetProof(log.store()).isCopy()).isFalse();
     }
 
     @Test

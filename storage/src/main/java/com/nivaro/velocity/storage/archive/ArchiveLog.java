@@ -144,6 +144,15 @@ public record ArchiveLog(ObjectStore store) {
         }
     }
 
+    /** Like {@link TargetProof#isCopy}, but a valid token outweighs a record of the adoption that may be damaged. */
+    public boolean isCopy() throws IOException {
+        if (!new TargetProof(store).isCopy()) {
+            return false;
+        }
+        ArchiveHeader newest = findNewest();
+        return newest == null || findProofSlot(newest) == TargetProof.NO_SLOT;
+    }
+
     /** Replaces a nonce that does not prove the latest cut of {@code claim}, and so may prove the one before. Returns its slot. */
     public int replaceUnusedNonce(ArchiveHeader claim, String annotation) throws IOException {
         int slot = findProofSlot(claim) == 0 ? 1 : 0;

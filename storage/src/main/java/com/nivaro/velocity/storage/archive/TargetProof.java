@@ -74,10 +74,11 @@ public record TargetProof(ObjectStore store) {
         writeText(NONCE_NAMES.get(slot), text + " " + computeChecksum(text));
     }
 
-    /** Leaves no cut provable, even if the log loses its objects from {@code sequence}. */
+    /** Leaves no cut provable, even if the log loses its objects from {@code sequence}. The annotation stays. */
     public void replaceAllNonces(long sequence) throws IOException {
+        String annotation = readAnnotation();
         for (int slot = 0; slot < NONCE_NAMES.size(); slot++) {
-            replaceNonce(slot, sequence, "");
+            replaceNonce(slot, sequence, annotation);
         }
     }
 

@@ -88,6 +88,9 @@ final class TargetProofTest {
         Files.writeString(nonce, Files.readString(nonce).replace("newer", "never"));
         assertThat(proof.readAnnotation()).isEqualTo("older");
         assertThat(proof.readSequenceHint()).isEqualTo(1);
+
+        proof.replaceAllNonces(4);
+        assertThat(proof.readAnnotation()).isEqualTo("older");
     }
 
     private static Path copyFiles(Path source, Path destination) throws IOException {
