@@ -49,3 +49,13 @@ An export of release 0.4.0, or a filtered one, does not say that it lacks rows. 
 
 A step back in log time looks like a repair of the clocks, so an export that was sorted by `time`, with the decisions first, replayed without its refunds. The same test found that. Offsets now tell the two apart.
 Refusing every offset that goes back would also refuse the joined exports of consecutive days, where a late event of one day follows the first rows of the next. There the time by which `--from` selects still rises, so only a step back in both is refused.
+
+## Cost
+
+CPU seconds for 1 million events of 100,000 cards with `examples/scorer.yaml`, from Parquet to Parquet, on 3 CPUs of a busy machine. The releases ran alternately, and their difference is within the noise.
+
+| Input | Release 0.4.0 | Now |
+|---|---|---|
+| An export of live traffic | 54, 51, 39 | 47, 45, 44 |
+| Another producer's file | 37, 50, 40 | 36, 48, 43 |
+| An export that is all history | | 65, in one run |
