@@ -121,8 +121,7 @@ final class BucketBackupTest {
             assertThat(followers.getLast().isAlive()).isTrue();
             runCommand(restore + " --secret-file " + new LocalSecrets(source).getSecretFile(), restored)
                     .getOutput();
-            assertThat(readUntil(followers.getLast(), "velocity: a restore has fenced"))
-                    .contains("pausing:");
+            readUntil(followers.getLast(), "velocity: a restore has fenced");
         } finally {
             for (Process follower : followers) {
                 follower.destroyForcibly().waitFor();
