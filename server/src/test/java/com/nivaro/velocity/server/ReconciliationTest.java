@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -108,7 +109,7 @@ final class ReconciliationTest {
                 for (int number = 0; number < 4; number++) {
                     updateAccount(client, number, round);
                 }
-                client.checkpoint();
+                writeCheckpoints(client);
             }
         }
         cluster.stopAllNodes();
@@ -169,8 +170,7 @@ final class ReconciliationTest {
         cluster.startAllNodes();
         try (VelocityClient client = cluster.connectClient()) {
             updateAccount(client, 0, 3);
-            waitUntil("node 3 is current", () -> client.getStatus().isHealthy());
-            client.checkpoint();
+            writeCheckpoints(client);
         }
         cluster.stopAllNodes();
         // The events were late, so expiry has removed them before the earlier ones.
@@ -255,7 +255,7 @@ final class ReconciliationTest {
             applySchema(client, 1, schema.replace("      spend:", freeze.formatted(", update: {limit: \"0\"}")));
             client.decide(ACCOUNTS, DecisionRequest.of("freeze", "freeze", "account-0"));
             applySchema(client, 2, schema.replace("      spend:", freeze.formatted("")));
-            client.checkpoint();
+            writeCheckpoints(client);
         }
         cluster.stopAllNodes();
 
@@ -281,7 +281,7 @@ final class ReconciliationTest {
                     client,
                     2,
                     schema.replace("      cancel_refund:", review.formatted(", update: {refunded: \"event.amount\"}")));
-            client.checkpoint();
+            writeCheckpoints(client);
         }
         cluster.stopAllNodes();
 
@@ -377,19 +377,28 @@ final class ReconciliationTest {
                 .getLast();
     }
 
-    /** Node 3 keeps {@code lostVersions}, and applies the decision later. */
+    /** The owner lacks {@code lostVersions} when it decides. Node 3 has them afterwards. */
     private void decideOnIncompleteReplicas(List<Version> lostVersions, DecisionRequest request) throws IOException {
-        for (int nodeId : List.of(1, 2)) {
-            getRecords(nodeId).removeVersions(lostVersions);
-            cluster.startNode(nodeId);
-        }
+        removeFromAllReplicas(lostVersions);
+        cluster.startAllNodes();
         try (VelocityClient client = cluster.connectClient()) {
             client.decide(STREAM, request);
-            cluster.startNode(3);
-            waitUntil("node 3 is current", () -> client.getStatus().isHealthy());
-            client.checkpoint();
+            writeCheckpoints(client);
         }
         cluster.stopAllNodes();
+        List<Version> newVersions = new ArrayList<>(getRecords(3).listVersions());
+        selectVersions(version -> !lostVersions.contains(version)).forEach(newVersions::remove);
+        getRecords(3)
+                .replaceVersions(
+                        Stream.concat(versions.stream(), newVersions.stream()).toList());
+    }
+
+    /** A replica's checkpoint has only what it has applied, so this first waits until all have the owner's writes. */
+    private static void writeCheckpoints(VelocityClient client) {
+        for (int nodeId : NODE_IDS) {
+            client.read(STREAM, "card", "card-0", ReadOptions.DEFAULTS.withPinnedNode(nodeId));
+        }
+        client.checkpoint();
     }
 
     /** Finalizes the upgrade, and checks that {@code finding} stops decisions until its acceptance, and no longer. */
