@@ -71,6 +71,10 @@ Below level 4 nothing can be logged, so each start repeats the work, and a findi
 
 - Between a node's start and the end of its comparison, an incomplete owner can still decide wrongly. The audit then reports that.
 - A gap that all replicas share is not found in key state that a guarded append or a decision on an event updates, in bindings, or in the feed of a stream with guarded appends.
+- A node that still runs 0.4.0 and has missed the log replaces its store without keeping it. An independent test so lost the last copy of 138 updates, with two incomplete peers; the audit reported them.
+  Refusing such a receiver would leave every mixed cluster with two replicas until that node is upgraded, so the manual says to start a node that is down with the new release.
+- A decision on outdated key state gives all replicas the same new value, and is not found.
+- The audit waits until every peer has been merged, so nothing is reported while one is down.
 - A move does not wait for the comparison, so the operator should not drain or replace a node until `unreconciled_replica_count` is 0.
 - Spilled deltas are not compared. A destination gets them from any replica that has them, and the status reports the backlog until then.
 

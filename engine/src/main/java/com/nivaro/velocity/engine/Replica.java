@@ -1,7 +1,6 @@
 package com.nivaro.velocity.engine;
 
 import com.nivaro.velocity.engine.checkpoint.LogExporter;
-import com.nivaro.velocity.engine.checkpoint.RecordLossReporter;
 import com.nivaro.velocity.engine.checkpoint.ReplicaState;
 import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.engine.context.TrackedStorage;

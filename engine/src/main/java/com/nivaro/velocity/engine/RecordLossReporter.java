@@ -1,5 +1,6 @@
-package com.nivaro.velocity.engine.checkpoint;
+package com.nivaro.velocity.engine;
 
+import com.nivaro.velocity.engine.checkpoint.ReplicaState;
 import com.nivaro.velocity.engine.context.PeerMessageType;
 import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.engine.delta.CommandLog;
@@ -14,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Brings what a replica's storage has found to be lost into the partition's log, through its owner. */
-public final class RecordLossReporter {
+final class RecordLossReporter {
     private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final ShardContext context;
@@ -24,7 +25,7 @@ public final class RecordLossReporter {
     private final Set<String> unloggedFindings = new LinkedHashSet<>();
     private long nextPollNanos = Long.MIN_VALUE;
 
-    public RecordLossReporter(ShardContext context, int partition, RaftReplica raft, ReplicaState replicaState) {
+    RecordLossReporter(ShardContext context, int partition, RaftReplica raft, ReplicaState replicaState) {
         this.context = context;
         this.partition = partition;
         this.raft = raft;
@@ -32,14 +33,14 @@ public final class RecordLossReporter {
     }
 
     /** Consumes a {@link PeerMessageType#RECORD_LOSS}. */
-    public void receiveReport(ByteReader body) {
+    void receiveReport(ByteReader body) {
         if (raft.isOwner()) {
             unloggedFindings.add(body.readString());
         }
     }
 
     /** {@code log} is null unless the replica is a ready owner. A report is repeated until its replica has applied it. */
-    public void poll(@Nullable CommandLog log, long nowNanos) {
+    void poll(@Nullable CommandLog log, long nowNanos) {
         if (nowNanos < nextPollNanos) {
             return;
         }
