@@ -7,7 +7,7 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 |---|---|
 | [`design/`](design/) | One entry for each key decision |
 | [`measurements/`](measurements/) | Benchmarks, checks and reviews of one commit, [the final checks of 0.4.0](measurements/final-checks-of-release-0.4.0.md), [an independent check](measurements/independent-check-of-scorer-and-failover.md) of the scorer's constructs and the failover, [another](measurements/independent-check-of-history-and-archive.md) of the history and the archive, [a third](measurements/independent-check-of-release-0.4.0.md) of every promise of 0.4.0, and [where the time goes](measurements/where-the-time-goes.md) at full size |
-| [`measurements/`](measurements/) | Benchmarks, checks and reviews of one commit, [an independent check](measurements/independent-check-of-scorer-and-failover.md) of the scorer's constructs and the failover, [another](measurements/independent-check-of-history-and-archive.md) of the history and the archive, [the performance runs of 0.4.0](measurements/performance-of-release-0.4.0.md), and [where the time goes](measurements/where-the-time-goes.md) at full size |
+| [`measurements/`](measurements/) | Benchmarks, checks and reviews of one commit, [an independent check](measurements/independent-check-of-scorer-and-failover.md) of the scorer's constructs and the failover, [another](measurements/independent-check-of-history-and-archive.md) of the history and the archive, [the performance runs of 0.4.0](measurements/performance-of-release-0.4.0.md), [the cost of the fixes of 0.5.0](measurements/cost-of-the-fixes-of-0.5.0.md), and [where the time goes](measurements/where-the-time-goes.md) at full size |
 | [`bugs/`](bugs/) | One entry for each bug, by area: its cause, its test and the cost of its fix |
 
 ## The current entry of each key decision
@@ -32,7 +32,12 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 | | When a node halts | [Halts](design/halts.md) |
 | Loss and restore | Backups and the scrub | [Backup](design/backup.md) |
 | | Buckets and the continuous archive | [Archive](design/archive.md) |
+| | When archived decisions resume | [Proof of an archive](design/proof-of-an-archive.md) |
+| | Overtaking a running follower | [Takeover of an archive](design/takeover-of-an-archive.md) |
+| | Repeating erasures after a restore | [Erasures in a restore](design/erasures-in-a-restore.md) |
 | | Copying what a replica has missed | [Catch-up](design/catch-up.md) |
+| | Proving that copy | [Proof of a catch-up](design/catch-up-proof.md) |
+| | Completing the replicas of 0.4.0 | [Reconciliation](design/reconciliation.md) |
 | | Snapshots that bound the replay | [The cost of a start](design/start.md) |
 | | The rates of copies, the scrub and backfills | [Adaptive rates](design/adaptive-rates.md) |
 | | Timelines, tokens and feed cursors | [Lineage](design/lineage.md) |
@@ -55,6 +60,7 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 | | The definition of log commands | [Command handlers](design/command-handlers.md) |
 | | Cold nodes | [Warm-up](design/warm-up.md) |
 | | Reaching the memory budget | [Memory budget](design/memory-budget.md) |
+| | Leaving it again | [Freeing window memory](design/freeing-window-memory.md) |
 | State | The window store | [Windows](design/windows.md) |
 | | Aggregate functions and long windows | [Aggregates](design/aggregates.md) |
 | | One record per key | [Window records](design/window-records.md) |
@@ -66,6 +72,7 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 | | The answer to a retry | [Retried answers](design/retried-answers.md) |
 | Schema | The stored form | [Compiled schema](design/compiled-schema.md) |
 | | Changes on a live cluster | [Schema changes](design/schema-changes.md) |
+| | A schema's share of the heap | [Schema heap](design/schema-heap.md) |
 | | Local keys, their state, and reversals before their charge | [Local keys](design/local-keys.md) |
 | | Pending versions and backfills | [Pending schemas](design/pending-schemas.md) |
 | | Backfills without lookups | [Backfill](design/backfill.md) |
@@ -84,7 +91,9 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 | | Shipping native libraries | [Native libraries](design/native-libraries.md) |
 | History | Listing a key's events | [Listing](design/listing.md) |
 | | Export and offline replay | [Export and replay](design/export-and-replay.md) |
+| | Replaying imported history | [Replay of history](design/replay-of-history.md) |
 | | Erasing a key | [Erasure](design/erasure.md) |
+| | Taking an erasure to other partitions | [Erasure by deltas](design/erasure-by-deltas.md) |
 | Interfaces | The Java client and the HTTP gateway | [Client](design/client.md) |
 | | Defining a request | [Request definitions](design/request-definitions.md) |
 | | One definition and one codec per request | [Request definitions](design/request-definitions.md) |
@@ -96,6 +105,7 @@ An entry describes the code of its own time. The [manual](../README.md#documenta
 | | TLS | [TLS](design/tls.md) |
 | | Metrics | [Metrics](design/metrics.md) |
 | Testing | The simulator | [Simulator](design/simulator.md) |
+| | Its erasures and purges | [Simulated purges](design/simulated-purges.md) |
 | | Faults on real processes | [Fault suite](design/fault-suite.md) |
 | | The load generator and its checker | [Load generator](design/load-generator.md) |
 | | Measuring repeated faults | [Fault benchmark](design/fault-benchmark.md) |

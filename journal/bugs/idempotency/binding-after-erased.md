@@ -22,4 +22,4 @@ An independent test of this fix found that a client learned the level only when 
 
 **Test.** `ErasureApiTest.leavesTheIdempotencyKeyOfARefusedDecisionFree`, `ErrorPromisesTest.deniesABindingOnlyIfTheCallCreatedNone`, and two cases of `KeptOutcomeCheckTest`, of which one was expected to fail.
 
-**Cost.** A decision on an event or a key makes three requests instead of two, the first inside the caller's zone. Its latency was not measured. Guarded appends are unchanged.
+**Cost.** A decision on an event or a key makes three requests instead of two, the first inside the caller's zone. Its median latency rose by [about 1.4 ms](../../measurements/cost-of-the-fixes-of-0.5.0.md). Guarded appends are unchanged.
