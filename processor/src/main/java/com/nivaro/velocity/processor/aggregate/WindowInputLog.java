@@ -50,6 +50,8 @@ public final class WindowInputLog implements AutoCloseable {
     /** The part of {@link #totalBytes} that a complete snapshot pass has made obsolete. */
     private long retryValueBytes;
 
+    private long frozenBytes;
+
     private long supersededBytes;
 
     private boolean isRewound;
@@ -146,6 +148,11 @@ public final class WindowInputLog implements AutoCloseable {
         return totalBytes;
     }
 
+    /** Returns the size of the last result of {@link #freezeParts}. */
+    long getFrozenBytes() {
+        return frozenBytes;
+    }
+
     /** Returns the size of all chunks of {@link RecentValues}, which {@link #getTotalBytes} omits. */
     long getRetryValueBytes() {
         return retryValueBytes;
@@ -153,6 +160,7 @@ public final class WindowInputLog implements AutoCloseable {
 
     /** Returns the collected inputs, which are valid until {@link #releaseFrozenChunks}, and starts again with none. */
     public List<WindowPart> freezeParts() {
+        frozenBytes = inputBytes;
         inputBytes = 0;
         return List.of(freezePart(ownChunks), freezePart(secondaryChunks));
     }

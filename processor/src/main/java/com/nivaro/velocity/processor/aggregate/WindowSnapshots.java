@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -69,6 +70,11 @@ public final class WindowSnapshots {
     private long sliceLogTime;
 
     private long requiredStartTime;
+
+    /** Like {@link #requiredStartTime}, for the last values for retries that were larger than the inputs of their checkpoint. */
+    private long retryExpiryTime;
+
+    private long checkpointedRetryValueBytes;
 
     /** The rate of a pass that {@link #requirePassFrom} waits for, and otherwise 0. */
     private long requiredBytesPerMillisecond;
@@ -152,6 +158,11 @@ public final class WindowSnapshots {
 
     /** Returns the {@code CheckpointCut#logTime} of a cut, and starts a pass unless one is running. */
     long beginCheckpoint(long logTime) {
+        long retryValueBytes = inputLog.getRetryValueBytes() - checkpointedRetryValueBytes;
+        checkpointedRetryValueBytes += retryValueBytes;
+        if (2 * retryValueBytes > inputLog.getFrozenBytes()) {
+            retryExpiryTime = logTime + RecentValues.RETENTION_MILLIS + 1;
+        }
         if (inputLog.takeRewind()) {
             pendingKeys.clear();
             streamSnapshots().forEach(snapshot -> snapshot.startTime = 0);
@@ -163,9 +174,10 @@ public final class WindowSnapshots {
                 .mapToLong(snapshot -> snapshot.startTime)
                 .min()
                 .orElse(logTime);
-        requiredBytesPerMillisecond = startTime < requiredStartTime && requiredStartTime <= logTime
-                ? Math.max(MIN_BYTES_PER_MILLISECOND, computeAllocatedBytes() / MAX_PASS_MILLIS)
-                : 0;
+        requiredBytesPerMillisecond =
+                LongStream.of(requiredStartTime, retryExpiryTime).anyMatch(time -> startTime < time && time <= logTime)
+                        ? Math.max(MIN_BYTES_PER_MILLISECOND, computeAllocatedBytes() / MAX_PASS_MILLIS)
+                        : 0;
         return startTime;
     }
 

@@ -182,11 +182,11 @@ class WindowSnapshotsTest {
             replica.activateThirdLevel(time);
             PartitionWindows windows =
                     replica.getState().getSecondaryKeyValues().windows();
-            for (int minute = 1; minute <= 100; minute++) {
+            for (int minute = 1; minute <= 110; minute++) {
                 time += 60_000;
                 replica.applyEntry(TestReplica.beginEntry(time), null);
                 RecentValues values = windows.getRecentValues();
-                for (int call = 0; call < 100; call++) {
+                for (int call = 0; minute <= 100 && call < 100; call++) {
                     values.beginEvent(100L * minute + call, time);
                     values.addLoadedValues(windows.getWindows(0, 0), false);
                     values.endEvent();
@@ -194,10 +194,13 @@ class WindowSnapshotsTest {
                 replica.advanceCheckpoint();
                 replica.advanceCheckpoint();
                 replica.getState().sweep();
+                // The values of a minute take 800 bytes.
+                assertThat(replica.getWindowChunkBytes()).isLessThan(10_000);
             }
 
-            // The values of a minute take 800 bytes.
-            assertThat(replica.getWindowChunkBytes()).isLessThan(10_000);
+            assertThat(replica.getWindowChunkBytes())
+                    .as("10 minutes after the last call")
+                    .isLessThan(100);
         }
     }
 
