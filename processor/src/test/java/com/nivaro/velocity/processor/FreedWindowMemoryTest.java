@@ -2,9 +2,11 @@ package com.nivaro.velocity.processor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.processor.aggregate.WindowShortenings;
 import com.nivaro.velocity.processor.change.SchemaChanges;
 import com.nivaro.velocity.processor.memory.NativeMemory;
 import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.schema.SuccessorRules;
 import com.nivaro.velocity.protocol.SchemaProgress;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -126,7 +128,10 @@ class FreedWindowMemoryTest {
     }
 
     private static Schema parseSuccessor(String text) {
-        return FIRST.parseSuccessor(new SchemaSource(text, false), "next.yaml");
+        return FIRST.parseSuccessor(
+                new SchemaSource(text, false),
+                "next.yaml",
+                SuccessorRules.DEFAULTS.withShortenings(WindowShortenings::new));
     }
 
     private static String formatAccount(int index) {

@@ -4,10 +4,12 @@ import static com.nivaro.velocity.processor.RandomAggregates.KEY_FIELDS;
 import static com.nivaro.velocity.processor.RandomAggregates.MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.processor.aggregate.WindowShortenings;
 import com.nivaro.velocity.processor.apply.BackfillBatch;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.delta.DeltaBatchHeader;
 import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.schema.SuccessorRules;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -157,7 +159,11 @@ class SchemaChangePropertyTest {
             SchemaSource source = new SchemaSource(text, backfills);
             Schema next = versions.size() == 1 && random.nextBoolean()
                     ? previous.schema().resolveSuccessor(source)
-                    : previous.schema().parseSuccessor(source, "model.yaml");
+                    : previous.schema()
+                            .parseSuccessor(
+                                    source,
+                                    "model.yaml",
+                                    SuccessorRules.DEFAULTS.withShortenings(WindowShortenings::new));
             versions.add(new Version(next, next.isPending() ? previous.models() : models));
             if (next.isPending() && (isLast || random.nextInt(4) > 0)) {
                 versions.add(new Version(next.completeSwitch(), models));

@@ -3,6 +3,7 @@ package com.nivaro.velocity.cli.admin;
 import com.nivaro.velocity.cli.common.ClientCommand;
 import com.nivaro.velocity.client.ClusterStatus;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.processor.aggregate.WindowShortenings;
 import com.nivaro.velocity.processor.change.SchemaChanges;
 import com.nivaro.velocity.processor.change.SchemaEffects;
 import com.nivaro.velocity.processor.compiler.SchemaException;
@@ -63,8 +64,14 @@ abstract class SchemaChangeCommand extends ClientCommand {
             VelocityClient client, SchemaState state, SchemaSource source, String sourceName, boolean isJson) {
         Schema current = state.latest();
         boolean shortensWindows = client.getMetadata().featureLevels().isActive(Feature.SHORTENED_WINDOWS);
-        Schema next =
-                parseSuccessor(current, source, sourceName, new SuccessorRules(true, true, shortensWindows), isJson);
+        Schema next = parseSuccessor(
+                current,
+                source,
+                sourceName,
+                shortensWindows
+                        ? SuccessorRules.DEFAULTS.withShortenings(WindowShortenings::new)
+                        : SuccessorRules.DEFAULTS,
+                isJson);
         boolean isNew = next.getFingerprint() != current.getFingerprint()
                 || (!current.isPending() && !current.getDefects().isEmpty())
                 || next.getHistory().entries().size()

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -46,11 +45,7 @@ record KeyColumns(
     /** Keeps or shortens the columns that {@code entry} needs and does not rebuild, and adds its others. */
     KeyColumns createSuccessor(AggregateHistory.Entry entry) {
         List<Column> requiredColumns = KeyWindows.listColumns(entry.aggregates());
-        Map<Column, Column> shortenedByPrevious = new HashMap<>();
-        for (AggregateHistory.Shortening shortening : entry.shortenings()) {
-            Column shortened = requiredColumns.get(shortening.columnIndex());
-            shortenedByPrevious.put(shortened.withLength(shortening.previousLengthMillis()), shortened);
-        }
+        Map<Column, Column> shortenedByPrevious = WindowShortenings.mapShortenedColumns(entry);
         Set<Column> addedColumns = new LinkedHashSet<>(requiredColumns);
         List<Column> nextColumns = new ArrayList<>();
         List<Integer> nextIds = new ArrayList<>();

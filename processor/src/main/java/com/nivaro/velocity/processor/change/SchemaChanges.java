@@ -2,6 +2,7 @@ package com.nivaro.velocity.processor.change;
 
 import com.nivaro.velocity.processor.aggregate.Column;
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
+import com.nivaro.velocity.processor.aggregate.WindowShortenings;
 import com.nivaro.velocity.processor.definition.AggregateDefinition;
 import com.nivaro.velocity.processor.definition.DecisionDefinition;
 import com.nivaro.velocity.processor.definition.FeatureSetDefinition;
@@ -110,7 +111,7 @@ public final class SchemaChanges {
         String keyName = stream.name() + "." + after.name();
         Set<Column> countedColumns =
                 new HashSet<>(KeyWindows.listColumns(beforeSchema.getHistory().listAggregates(after)));
-        countedColumns.addAll(afterSchema.listShortenedColumns(after));
+        countedColumns.addAll(WindowShortenings.listShortenedColumns(afterSchema, after));
         MemoryEstimate estimate = MemoryEstimate.create(stream.id(), before, partitions);
         for (String name : after.aggregateNames()) {
             List<Column> columns = findColumns(after, name);

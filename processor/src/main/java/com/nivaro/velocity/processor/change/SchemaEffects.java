@@ -2,6 +2,7 @@ package com.nivaro.velocity.processor.change;
 
 import com.nivaro.velocity.processor.aggregate.Column;
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
+import com.nivaro.velocity.processor.aggregate.WindowShortenings;
 import com.nivaro.velocity.processor.definition.AggregateDefinition;
 import com.nivaro.velocity.processor.definition.DecisionDefinition;
 import com.nivaro.velocity.processor.definition.FeatureSetDefinition;
@@ -15,6 +16,7 @@ import com.nivaro.velocity.protocol.SchemaProgress;
 import com.nivaro.velocity.protocol.SchemaRisk;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -113,7 +115,7 @@ public final class SchemaEffects {
     private void checkAddedAggregates(KeyDefinition key, StreamDefinition stream) {
         Set<Column> existing =
                 new HashSet<>(KeyWindows.listColumns(before.getHistory().listAggregates(key)));
-        existing.addAll(after.listShortenedColumns(key));
+        existing.addAll(WindowShortenings.listShortenedColumns(after, key));
         List<Column> kept = KeyWindows.listColumns(after.getHistory().listAggregates(key)).stream()
                 .filter(existing::contains)
                 .toList();
@@ -186,7 +188,7 @@ public final class SchemaEffects {
     private void checkDroppedAggregates(KeyDefinition key, StreamDefinition declared) {
         Set<Column> remaining = new HashSet<>(
                 KeyWindows.listColumns(declared.keys().get(key.index()).aggregates()));
-        List<Column> shortened = after.listShortenedColumns(key);
+        Collection<Column> shortened = WindowShortenings.listShortenedColumns(after, key);
         for (AggregateDefinition aggregate : key.aggregates()) {
             if (!remaining.containsAll(Column.listColumns(aggregate)) && hasEvents(declared)) {
                 boolean isLoss = deletedEvents.exceedsRetention(aggregate.window(), declared)

@@ -1,20 +1,16 @@
 package com.nivaro.velocity.processor.schema;
 
-import com.nivaro.velocity.processor.aggregate.Column;
-import com.nivaro.velocity.processor.aggregate.KeyWindows;
 import com.nivaro.velocity.processor.definition.AggregateDefinition;
 import com.nivaro.velocity.processor.definition.FieldCodec;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.definition.SchemaCodec;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.definition.TimeZoneTable;
-import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.protocol.SchemaReadiness.ColumnReference;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -47,45 +43,19 @@ public record AggregateHistory(List<Entry> entries) {
     /**
      * A column that had a sliding window of {@code previousLengthMillis} before its entry.
      *
-     * @param columnIndex in the {@link KeyWindows#listColumns} of the entry's aggregates
+     * @param columnIndex in the {@code KeyWindows#listColumns} of the entry's aggregates
      */
     public record Shortening(int columnIndex, long previousLengthMillis) {}
-
-    /** Returns the columns of {@code key} that {@code revision} has shortened. */
-    public List<Column> listShortenedColumns(KeyDefinition key, long revision) {
-        return findLatest(entries, key.streamId(), key.index()).filter(entry -> entry.revision == revision).stream()
-                .flatMap(entry -> {
-                    List<Column> columns = KeyWindows.listColumns(entry.aggregates);
-                    return entry.shortenings.stream().map(shortening -> columns.get(shortening.columnIndex));
-                })
-                .toList();
-    }
 
     boolean hasShortenings() {
         return entries.stream().anyMatch(entry -> !entry.shortenings.isEmpty());
     }
 
-    /** Returns the columns that {@code key} has had ever since its stream was created, if with a longer window. */
-    Set<Column> listOriginalColumns(KeyDefinition key) {
-        Set<Column> columns = new HashSet<>();
-        for (Entry entry : entries) {
-            if (entry.streamId == key.streamId()
-                    && entry.keyIndex == key.index()
-                    && (entry.isInitial || !columns.isEmpty())) {
-                List<Column> entryColumns = KeyWindows.listColumns(entry.aggregates);
-                for (Shortening shortening : entry.shortenings) {
-                    Column shortened = entryColumns.get(shortening.columnIndex);
-                    if (columns.contains(shortened.withLength(shortening.previousLengthMillis))) {
-                        columns.add(shortened);
-                    }
-                }
-                if (entry.isInitial) {
-                    columns.addAll(entryColumns);
-                }
-                columns.retainAll(Set.copyOf(entryColumns));
-            }
-        }
-        return columns;
+    /** Returns the entries of {@code key}, with the newest last. */
+    public List<Entry> listEntries(KeyDefinition key) {
+        return entries.stream()
+                .filter(entry -> entry.streamId == key.streamId() && entry.keyIndex == key.index())
+                .toList();
     }
 
     /** Returns the aggregates that {@code key} computes now. */
@@ -97,9 +67,7 @@ public record AggregateHistory(List<Entry> entries) {
 
     /** Returns whether {@code key} has computed {@code aggregate} ever since its stream was created. */
     boolean isOriginal(KeyDefinition key, AggregateDefinition aggregate) {
-        List<Entry> keyEntries = entries.stream()
-                .filter(entry -> entry.streamId == key.streamId() && entry.keyIndex == key.index())
-                .toList();
+        List<Entry> keyEntries = listEntries(key);
         Computation computation = Computation.describeAggregate(aggregate);
         return !keyEntries.isEmpty()
                 && keyEntries.getFirst().isInitial
@@ -226,7 +194,9 @@ public record AggregateHistory(List<Entry> entries) {
                     isInitial,
                     aggregates,
                     reader.readList(ByteReader::readVarInt),
-                    hasShortenings ? reader.readList(input -> readShortening(input, aggregates)) : List.of()));
+                    hasShortenings
+                            ? reader.readList(input -> new Shortening(input.readVarInt(), input.readVarLong()))
+                            : List.of()));
         }
         return new AggregateHistory(List.copyOf(entries));
     }
@@ -238,17 +208,6 @@ public record AggregateHistory(List<Entry> entries) {
                 .allMatch(key -> findLatest(entries, key.streamId(), key.index())
                         .filter(latest -> describeSet(latest.aggregates).containsAll(describeSet(key.aggregates())))
                         .isPresent());
-    }
-
-    private static Shortening readShortening(ByteReader reader, List<AggregateDefinition> aggregates) {
-        Shortening shortening = new Shortening(reader.readVarInt(), reader.readVarLong());
-        List<Column> columns = KeyWindows.listColumns(aggregates);
-        FieldCodec.requireValid(
-                shortening.columnIndex < columns.size()
-                        && columns.get(shortening.columnIndex).window() instanceof TimeWindow.Sliding window
-                        && window.lengthMillis() < shortening.previousLengthMillis,
-                "shortened column");
-        return shortening;
     }
 
     private static List<String> listTextNames(List<AggregateDefinition> aggregates) {

@@ -1,6 +1,5 @@
 package com.nivaro.velocity.processor.schema;
 
-import com.nivaro.velocity.processor.aggregate.Column;
 import com.nivaro.velocity.processor.compiler.SchemaCompiler;
 import com.nivaro.velocity.processor.definition.CompiledSchema;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
@@ -221,11 +220,6 @@ public final class Schema {
     /** Returns keys of the pending version, each with the aggregates that must be complete before the switch. */
     public List<KeyDefinition> listAwaitedKeys() {
         return awaitedKeys;
-    }
-
-    /** Returns the columns of {@code key} to which this revision has given a shorter window in place. */
-    public List<Column> listShortenedColumns(KeyDefinition key) {
-        return getHistory().listShortenedColumns(key, getRevision());
     }
 
     public AggregateHistory getHistory() {

@@ -104,9 +104,10 @@ record SchemaRevision(
         if (transition.listAwaitedKeys(history).isEmpty()) {
             return addServingVersion(declared, backfills, nextExtension, _ -> List.of());
         }
-        if (rules.shortensWindows() && transition.awaitsOnlyShortenings(history)) {
+        Shortenings.Planner planner = rules.shorteningPlanner();
+        if (planner != null && transition.awaitsOnlyShortenings(history, planner)) {
             return addServingVersion(declared, backfills, nextExtension, key -> {
-                WindowShortenings shortenings = transition.findShortenings(key, history);
+                Shortenings shortenings = transition.findShortenings(key, history, planner);
                 return shortenings == null ? List.of() : shortenings.listShortenings();
             });
         }

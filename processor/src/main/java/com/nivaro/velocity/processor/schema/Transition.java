@@ -31,9 +31,9 @@ record Transition(List<StreamDefinition> serving, List<StreamDefinition> declare
     }
 
     /** Returns whether the version can serve at once, because each awaited aggregate is a shorter window of a served one. */
-    boolean awaitsOnlyShortenings(AggregateHistory history) {
+    boolean awaitsOnlyShortenings(AggregateHistory history, Shortenings.Planner planner) {
         return listAwaitedKeys(history).stream().allMatch(awaited -> {
-            WindowShortenings shortenings = findShortenings(awaited, history);
+            Shortenings shortenings = findShortenings(awaited, history, planner);
             return shortenings != null
                     && awaited.aggregates().stream()
                             .allMatch(aggregate -> shortenings.needsNoBackfill(aggregate)
@@ -44,11 +44,11 @@ record Transition(List<StreamDefinition> serving, List<StreamDefinition> declare
 
     /** Returns null for a new key. */
     @Nullable
-    WindowShortenings findShortenings(KeyDefinition key, AggregateHistory history) {
+    Shortenings findShortenings(KeyDefinition key, AggregateHistory history, Shortenings.Planner planner) {
         int streamId = key.streamId();
         return streamId < serving.size()
                         && key.index() < serving.get(streamId).keys().size()
-                ? new WindowShortenings(
+                ? planner.planShortenings(
                         serving.get(streamId).keys().get(key.index()),
                         declared.get(streamId).keys().get(key.index()),
                         history)

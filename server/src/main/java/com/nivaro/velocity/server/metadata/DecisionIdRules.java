@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.metadata;
 
+import com.nivaro.velocity.processor.aggregate.WindowShortenings;
 import com.nivaro.velocity.processor.change.StreamOrder;
 import com.nivaro.velocity.processor.definition.FieldDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
@@ -32,7 +33,7 @@ public final class DecisionIdRules {
         return new SuccessorRules(
                 !hasOldRules(state),
                 getOrigin(state).lostSinceMillis() == 0 && state.getLossCount() == 0,
-                state.featureLevels().isActive(Feature.SHORTENED_WINDOWS));
+                state.featureLevels().isActive(Feature.SHORTENED_WINDOWS) ? WindowShortenings::new : null);
     }
 
     /**

@@ -1,11 +1,16 @@
-package com.nivaro.velocity.processor.schema;
+package com.nivaro.velocity.processor.aggregate;
 
-import com.nivaro.velocity.processor.aggregate.Column;
-import com.nivaro.velocity.processor.aggregate.KeyWindows;
 import com.nivaro.velocity.processor.definition.AggregateDefinition;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
+import com.nivaro.velocity.processor.schema.AggregateHistory;
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.schema.Shortenings;
+import com.nivaro.velocity.processor.window.TimeWindow;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,16 +22,16 @@ import java.util.stream.Collectors;
  * The columns of one key that a version can give a shorter window in place, which needs neither a backfill nor memory. Such a
  * column has the same resolution as one that the version drops, and is as complete as that.
  */
-final class WindowShortenings {
+public final class WindowShortenings implements Shortenings {
     private final KeyDefinition served;
     private final List<Column> declaredColumns;
     private final Set<Column> originalColumns;
     private final Map<Column, Column> previousByShortened = new HashMap<>();
 
-    WindowShortenings(KeyDefinition served, KeyDefinition declared, AggregateHistory history) {
+    public WindowShortenings(KeyDefinition served, KeyDefinition declared, AggregateHistory history) {
         this.served = served;
         declaredColumns = KeyWindows.listColumns(declared.aggregates());
-        originalColumns = history.listOriginalColumns(declared);
+        originalColumns = listOriginalColumns(history.listEntries(declared));
         Set<Column> existing = Set.copyOf(KeyWindows.listColumns(history.listAggregates(declared)));
         // Running totals share their queue with the other columns of their window.
         Set<Column> available = KeyWindows.listColumns(served.aggregates()).stream()
@@ -57,7 +62,35 @@ final class WindowShortenings {
         }
     }
 
-    List<AggregateHistory.Shortening> listShortenings() {
+    /** Returns the columns of {@code key} that the revision of {@code schema} has shortened. */
+    public static Collection<Column> listShortenedColumns(Schema schema, KeyDefinition key) {
+        AggregateHistory.Entry latest = schema.getHistory().listEntries(key).getLast();
+        return latest.revision() == schema.getRevision()
+                ? mapShortenedColumns(latest).values()
+                : List.of();
+    }
+
+    /** Returns the columns that {@code entry} has shortened, by their previous form. */
+    static Map<Column, Column> mapShortenedColumns(AggregateHistory.Entry entry) {
+        if (entry.shortenings().isEmpty()) {
+            return Map.of();
+        }
+        List<Column> columns = KeyWindows.listColumns(entry.aggregates());
+        Map<Column, Column> shortenedByPrevious = new HashMap<>();
+        for (AggregateHistory.Shortening shortening : entry.shortenings()) {
+            Column shortened = shortening.columnIndex() < columns.size() ? columns.get(shortening.columnIndex()) : null;
+            if (shortened == null
+                    || !(shortened.window() instanceof TimeWindow.Sliding window)
+                    || window.lengthMillis() >= shortening.previousLengthMillis()) {
+                throw new MalformedDataException("the history of aggregates has an invalid " + shortening);
+            }
+            shortenedByPrevious.put(shortened.withLength(shortening.previousLengthMillis()), shortened);
+        }
+        return shortenedByPrevious;
+    }
+
+    @Override
+    public List<AggregateHistory.Shortening> listShortenings() {
         return declaredColumns.stream()
                 .distinct()
                 .filter(previousByShortened::containsKey)
@@ -69,15 +102,15 @@ final class WindowShortenings {
                 .toList();
     }
 
-    /** Returns whether a declared aggregate lacks no event that the served one of its name has. */
-    boolean needsNoBackfill(AggregateDefinition aggregate) {
+    @Override
+    public boolean needsNoBackfill(AggregateDefinition aggregate) {
         List<Column> columns = Column.listColumns(aggregate);
         return columns.stream()
                 .allMatch(column -> isAsCompleteAsServed(previousByShortened.getOrDefault(column, column), aggregate));
     }
 
-    /** Returns whether {@code aggregate} only shortens the served one of its name. */
-    boolean shortensServed(AggregateDefinition aggregate) {
+    @Override
+    public boolean shortensServed(AggregateDefinition aggregate) {
         AggregateDefinition previous = served.findAggregate(aggregate.name());
         return previous != null
                 && previous.function() == aggregate.function()
@@ -98,6 +131,24 @@ final class WindowShortenings {
                 .filter(existing::contains)
                 .anyMatch(partner -> !partner.window().equals(previous.window())
                         && !(originalColumns.contains(partner) && originalColumns.contains(previous)));
+    }
+
+    /** Returns the columns that a key has had ever since its stream was created, if with a longer window. */
+    private static Set<Column> listOriginalColumns(List<AggregateHistory.Entry> keyEntries) {
+        Set<Column> columns = new HashSet<>();
+        for (AggregateHistory.Entry entry : keyEntries) {
+            List<Column> entryColumns = KeyWindows.listColumns(entry.aggregates());
+            if (entry.isInitial()) {
+                columns.addAll(entryColumns);
+            }
+            mapShortenedColumns(entry).forEach((previous, shortened) -> {
+                if (columns.contains(previous)) {
+                    columns.add(shortened);
+                }
+            });
+            columns.retainAll(Set.copyOf(entryColumns));
+        }
+        return columns;
     }
 
     private boolean isAsCompleteAsServed(Column column, AggregateDefinition aggregate) {

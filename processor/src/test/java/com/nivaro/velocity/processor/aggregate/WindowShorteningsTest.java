@@ -1,13 +1,16 @@
-package com.nivaro.velocity.processor.schema;
+package com.nivaro.velocity.processor.aggregate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.schema.SuccessorRules;
 import com.nivaro.velocity.protocol.SchemaSource;
 import java.util.function.IntFunction;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class WindowShorteningsTest {
+    private static final SuccessorRules RULES = SuccessorRules.DEFAULTS.withShortenings(WindowShortenings::new);
     private static final String TEMPLATE = """
             streams:
               charges:
@@ -37,14 +40,14 @@ class WindowShorteningsTest {
         Schema first = Schema.parse(TEMPLATE.formatted(oldCount, oldAverage), "first.yaml");
         SchemaSource source = new SchemaSource(TEMPLATE.formatted(newCount, newAverage), false);
 
-        Schema next =
-                first.resolveSuccessor(first.parseSuccessor(source, "next.yaml").getSource());
+        Schema next = first.resolveSuccessor(
+                first.parseSuccessor(source, "next.yaml", RULES).getSource());
 
         assertThat(next.isPending()).isEqualTo(expectedCount < 0);
-        assertThat(next.listShortenedColumns(next.getStreams().getFirst().getPrimaryKey()))
+        assertThat(WindowShortenings.listShortenedColumns(
+                        next, next.getStreams().getFirst().getPrimaryKey()))
                 .hasSize(Math.max(0, expectedCount));
-        assertThat(first.parseSuccessor(source, "next.yaml", new SuccessorRules(true, true, false))
-                        .isPending())
+        assertThat(first.parseSuccessor(source, "next.yaml").isPending())
                 .as("before feature level 4")
                 .isTrue();
     }
@@ -61,10 +64,11 @@ class WindowShorteningsTest {
                 template.formatted(", spend: {function: sum, field: amount, window: %sd}".formatted(days)), true);
         Schema longer = Schema.parse(
                         isSumOriginal ? createSource.apply(90).text() : template.formatted(""), "first.yaml")
-                .parseSuccessor(createSource.apply(30), "second.yaml");
+                .parseSuccessor(createSource.apply(30), "second.yaml", RULES);
 
         assertThat(longer.isPending()).isFalse();
-        assertThat(longer.parseSuccessor(createSource.apply(7), "third.yaml").isPending())
+        assertThat(longer.parseSuccessor(createSource.apply(7), "third.yaml", RULES)
+                        .isPending())
                 .isEqualTo(expectsPending);
     }
 }
