@@ -5,6 +5,7 @@ import com.nivaro.velocity.storage.archive.ArchiveHeader.Base;
 import com.nivaro.velocity.storage.archive.ArchiveLog;
 import com.nivaro.velocity.storage.archive.ErasureWatermark;
 import com.nivaro.velocity.storage.archive.LogDownload;
+import com.nivaro.velocity.storage.archive.TargetProof;
 import com.nivaro.velocity.storage.backup.BackupTarget;
 import com.nivaro.velocity.storage.backup.BackupVerifier;
 import com.nivaro.velocity.storage.backup.ParallelTasks;
@@ -132,7 +133,9 @@ final class TargetVerification {
         ErasureWatermark watermark = ErasureWatermark.readWatermark(target.getStore());
         NavigableSet<Long> sequences = log.listObjects().navigableKeySet();
         long lostSequence = watermark.findFirstLostSequence(log, sequences);
-        if (lostSequence != Long.MAX_VALUE) {
+        // A copy of a running archive can end anywhere, and restores unless it lacks an erasure.
+        if (lostSequence <= watermark.erasureSequence()
+                || (lostSequence != Long.MAX_VALUE && !new TargetProof(target.getStore()).isCopy())) {
             cutProblems.add(log.formatLocation(lostSequence) + " is missing");
         }
         if (sequences.isEmpty()) {

@@ -7,12 +7,14 @@ import static com.nivaro.velocity.server.backup.PaymentTraffic.createRefund;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.restore.RestoreSelection.Fencing;
 import com.nivaro.velocity.server.restore.StoredBackups;
 import com.nivaro.velocity.storage.archive.ArchiveLog;
 import com.nivaro.velocity.storage.archive.ErasureWatermark;
+import com.nivaro.velocity.storage.backup.BackupFile;
 import com.nivaro.velocity.storage.backup.BackupTarget;
 import com.nivaro.velocity.storage.backup.DirectoryStore;
 import com.nivaro.velocity.storage.backup.ObjectStoreException;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -122,6 +125,57 @@ final class VerificationTest {
             assertThat(new StoredBackups(fixture.target).verifyBackups(null).problems())
                     .containsExactlyInAnyOrder(
                             damaged + " fails its checksum", log.formatLocation(lastSequence) + " is missing");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(message = "the acknowledged refund can be restored")
+    void acknowledgesNoRefundOnABaseWithChangedBytes() throws Exception {
+        try (var fixture = new ArchiveFixture(directory)) {
+            fixture.archiveAllDecisions();
+            fixture.client.append(STREAM, createCharge(1));
+            try (var follower = new RunningFollower(fixture.cluster, fixture.target, MAX_LAG)) {
+                follower.waitForCut();
+            }
+            var target = new BackupTarget(fixture.target);
+            for (BackupFile file : BackupTarget.listStateFiles(
+                    target.readCatalog(target.listIds().getLast()), 0)) {
+                Files.write(Path.of(target.formatLocation(0, file)), new byte[(int) file.byteCount()]);
+            }
+            try (var _ = new RunningFollower(fixture.cluster, fixture.target, MAX_LAG)) {
+                assertThat(fixture.client.decide(STREAM, createRefund(1, 1)).approved())
+                        .isTrue();
+            }
+
+            assertThat(new StoredBackups(fixture.target)
+                            .verifyBackups(target.listIds().getLast())
+                            .problems())
+                    .as("the acknowledged refund can be restored")
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void acceptsACopyThatEndsBeforeItsWatermark() throws Exception {
+        try (var fixture = new ArchiveFixture(directory)) {
+            Path copy = directory.resolve("copy");
+            try (var follower = new RunningFollower(fixture.cluster, fixture.target, MAX_LAG)) {
+                for (int count = 0; count < 4; count++) {
+                    follower.waitForCut();
+                }
+            }
+            try (Stream<Path> paths = Files.walk(fixture.target)) {
+                for (Path path : paths.toList()) {
+                    Files.copy(path, copy.resolve(fixture.target.relativize(path)));
+                }
+            }
+            var log = new ArchiveLog(new DirectoryStore(copy));
+            long lastSequence = ErasureWatermark.readWatermark(log.store()).lastSequence();
+            for (long sequence : log.listObjects().tailMap(lastSequence).keySet()) {
+                Files.delete(Path.of(log.formatLocation(sequence)));
+            }
+
+            assertThat(new StoredBackups(copy).verifyBackups(null).problems()).isEmpty();
         }
     }
 
