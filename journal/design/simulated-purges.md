@@ -57,3 +57,13 @@ Two more defects were put into a copy together, for 169 seeds:
 | An open segment may reuse a file that a purge has freed | Not found. The files are searched only at the end, when later appends have overwritten the rest |
 
 With reused files, the runs of the store alone found [a new bug](../bugs/storage/file-of-a-failed-checkpoint.md).
+
+## Sweeps
+
+Four CPUs of a busy machine ran about 8 seeds a second, so the aim of 50,000 new seeds was not reached. Of every 49 seeds, 3 had purges, and 8 had moves, schema changes or both.
+
+| Code | First seed | Seeds | With purges | Failures |
+|---|---|---|---|---|
+| `653223cf`, before its last rebase | 2,000,000 | 10,095 | 618 | 0 |
+| `bfd4dc1a` | 3,000,000 | 9,725 | 595 | 0 |
+| The store alone, with the fix of `bfd4dc1a` | 20,000 | 2,444 | 1,222 | 0 |
