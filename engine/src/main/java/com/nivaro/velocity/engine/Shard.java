@@ -152,12 +152,13 @@ public final class Shard implements AutoCloseable {
         replicas.removeReplica(partition, onClosed);
     }
 
-    /** Returns whether a write for {@code partition} would now go to an owner in a timeline after accepted data loss. */
+    /**
+     * Returns whether a write for {@code partition} would go to an owner in a timeline after accepted data loss. That holds
+     * during an election too, because a follower passes the writes of that time to the next owner.
+     */
     public boolean isServingAfterLoss(int partition) {
         Replica replica = replicas.findReplica(partition);
-        return replica != null
-                && replica.getRaft().getOwnerNodeId() != NodeAddress.NO_NODE
-                && replica.getRaft().getEpoch() >= Timelines.EPOCHS_PER_TIMELINE;
+        return replica != null && replica.getRaft().getEpoch() >= Timelines.EPOCHS_PER_TIMELINE;
     }
 
     /** Returns what this shard's replica of {@code partition} knows of accepted data loss. */
